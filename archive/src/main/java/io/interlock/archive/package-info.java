@@ -1,0 +1,2 @@
+/** Decision archive, telemetry history and offline audit. */
+package io.interlock.archive;

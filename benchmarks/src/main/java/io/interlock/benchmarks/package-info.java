@@ -1,0 +1,2 @@
+/** Microbenchmarks and design alternatives. */
+package io.interlock.benchmarks;

@@ -1,0 +1,2 @@
+/** The interlock command line. */
+package io.interlock.cli;

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.interlock</groupId>
+    <artifactId>interlock-parent</artifactId>
+    <version>1.0.0</version>
+  </parent>
+  <artifactId>interlock-client</artifactId>
+  <description>Java client with failover and idempotent retries.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.interlock</groupId>
+      <artifactId>interlock-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.vertx</groupId>
+      <artifactId>vertx-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** Java client with failover and idempotent retries. */
+package io.interlock.client;

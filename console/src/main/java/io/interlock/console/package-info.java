@@ -1,0 +1,2 @@
+/** Control-room console: static assets and single-line diagram layout. */
+package io.interlock.console;

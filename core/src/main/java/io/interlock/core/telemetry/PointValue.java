@@ -1,0 +1,12 @@
+package io.interlock.core.telemetry;
+
+/** A reported position of a switch or voltage class of a sensor. {@link #BAD_QUALITY} applies to both. */
+public enum PointValue {
+    OPEN,
+    CLOSED,
+    INTERMEDIATE,
+    FAULTY,
+    BAD_QUALITY,
+    LIVE,
+    DEAD
+}

@@ -1,0 +1,46 @@
+package io.interlock.core.telemetry;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that affects decisions in the sequence range {@code (fromSequence, toSequence]} of one station's stream.
+ *
+ * @param epoch identifies one gap-free stream; compared for equality only
+ * @param snapshot the value of every point at {@code fromSequence}, or null if the report continues an earlier one
+ * @param changes the changes of position, quality or voltage class in the range, in sequence order
+ * @param watermark proof of freshness, valid once the stream is applied without a gap up to {@code toSequence}
+ */
+public record StationReport(
+        String station,
+        long epoch,
+        long fromSequence,
+        long toSequence,
+        @Nullable Snapshot snapshot,
+        List<PointChange> changes,
+        List<CommandReport> commands,
+        @Nullable Watermark watermark) {
+    /**
+     * A complete image of a station. A point that it omits is unknown.
+     *
+     * @param incarnation the cluster incarnation whose commands the station accepts; it has fenced all older ones
+     * @param pendingDevices the devices with an accepted command that has not ended
+     */
+    public record Snapshot(List<PointReading> readings, long incarnation, List<String> pendingDevices) {}
+
+    /** The value of a switch or sensor. */
+    public record PointReading(String point, PointValue value) {}
+
+    /** A change of a switch or sensor at a sequence number. */
+    public record PointChange(long sequence, String point, PointValue value) {}
+
+    /** Progress of a dispatched command at a sequence number. */
+    public record CommandReport(long sequence, String permitId, CommandStatus status, String detail) {}
+
+    /**
+     * The readings were true at {@code logTimeMs}, a lower bound in the log time of {@code term}.
+     *
+     * @param stationClockMs the station's monotonic clock when it echoed the probe
+     */
+    public record Watermark(long term, long logTimeMs, long stationClockMs) {}
+}

@@ -1,0 +1,2 @@
+/** Cluster configuration, certificates and local process supervision. */
+package io.interlock.deployment;

@@ -1,0 +1,2 @@
+/** IIDM and CGMES import. */
+package io.interlock.modelimport;

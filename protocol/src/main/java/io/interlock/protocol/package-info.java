@@ -1,0 +1,2 @@
+/** File formats, wire messages and their codecs. */
+package io.interlock.protocol;

@@ -1,0 +1,2 @@
+/** Replicated log: consensus, durable storage and recovery. */
+package io.interlock.replication;

@@ -1,0 +1,2 @@
+/** Replica process: HTTP API, configuration and wiring. */
+package io.interlock.server;

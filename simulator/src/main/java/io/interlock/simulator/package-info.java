@@ -1,0 +1,2 @@
+/** Field simulator: substations and an independent physical model. */
+package io.interlock.simulator;

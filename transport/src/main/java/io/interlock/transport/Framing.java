@@ -1,0 +1,17 @@
+package io.interlock.transport;
+
+/**
+ * The header that delimits frames: an optional start byte, then the big-endian length of the payload. The transport
+ * adds and removes it.
+ *
+ * @param startByte the first byte of each frame, or {@link #NO_START_BYTE}
+ * @param lengthFieldBytes 1 or 4
+ */
+public record Framing(int startByte, int lengthFieldBytes, int maxPayloadBytes) {
+    public static final int NO_START_BYTE = -1;
+
+    /** Returns the framing with a 4-byte length and no start byte. */
+    public static Framing ofLengthPrefix(int maxPayloadBytes) {
+        return new Framing(NO_START_BYTE, 4, maxPayloadBytes);
+    }
+}

@@ -1,0 +1,19 @@
+package io.interlock.transport;
+
+import java.util.function.Supplier;
+
+/** Creates framed, ordered connections under one identity. Handlers run on the {@code loop} that the caller passes. */
+public interface Network {
+    /**
+     * Accepts connections at {@code address} ({@code host:port}), each with a new handler. The port is bound on return.
+     *
+     * @throws java.io.UncheckedIOException if {@code address} cannot be bound
+     */
+    Cancellable listen(EventLoop loop, String address, Framing framing, Supplier<ConnectionHandler> handlerFactory);
+
+    /**
+     * Makes one connection attempt. A failure, including a peer whose identity is not {@code expectedPeer}, calls
+     * {@link ConnectionHandler#onClose} without {@link ConnectionHandler#onOpen}.
+     */
+    void connect(EventLoop loop, String address, Identity expectedPeer, Framing framing, ConnectionHandler handler);
+}

@@ -1,0 +1,2 @@
+/** Event loops, framed connections and mutual TLS. */
+package io.interlock.transport;
