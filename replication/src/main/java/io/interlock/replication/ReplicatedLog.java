@@ -1,0 +1,55 @@
+package io.interlock.replication;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One replica's view of a replicated log of opaque entries. Call its methods on the application loop; futures
+ * complete there too, and fail with {@link ReplicationException}. No method blocks.
+ */
+public interface ReplicatedLog {
+    /** The maximum size of an entry or an application message. */
+    int MAX_PAYLOAD_BYTES = 256 << 20;
+
+    /** Recovers the stored state and joins the cluster. A failure is reported to {@link LogListener#onFatalError}. */
+    void start(LogListener listener);
+
+    /**
+     * Appends {@code payload} if this replica still leads {@code term}, and discards it otherwise. The entries of one
+     * term that commit are always a gap-free prefix of those appended. Each entry either reaches
+     * {@link LogListener#onCommit} or is followed by {@link LogListener#onLeaderChange}, after which its outcome is
+     * unknown. A large entry delays the entries behind it for the duration of its transfer. The caller must bound its
+     * uncommitted entries: a leader whose backlog exceeds twice {@link #MAX_PAYLOAD_BYTES} steps down.
+     */
+    void append(long term, byte[] payload);
+
+    /**
+     * Returns a future that completes once {@link LogListener#onCommit} has run here for every entry that was committed
+     * anywhere before this call. Works on leaders and followers.
+     */
+    CompletableFuture<Void> awaitReadBarrier();
+
+    /**
+     * Sends {@code payload} to {@link LogListener#onMessage} of {@code replicaId}, at most once. It is lost if the
+     * replica is unreachable. Messages up to 64 KiB keep their order; larger ones use a separate connection.
+     */
+    void sendMessage(String replicaId, byte[] payload);
+
+    /** Returns a recent status. Thread-safe. */
+    ReplicationStatus getStatus();
+
+    /**
+     * Adds a replica that runs at {@code address} with an empty disk, or moves an existing {@code replicaId} to
+     * {@code address}. Leader only. Completes when the change is committed; the replica becomes a voter by itself once
+     * it has caught up. A member that returns with an empty disk at its old address needs no call.
+     */
+    CompletableFuture<Void> addMember(String replicaId, String address);
+
+    /** Removes {@code replicaId}, which must not be the leader. Leader only. */
+    CompletableFuture<Void> removeMember(String replicaId);
+
+    /** Transfers leadership to the most up-to-date ready voter. Completes at once on a replica that does not lead. */
+    CompletableFuture<Void> transferLeadership();
+
+    /** Stops the replica and releases its storage. Thread-safe; the future completes on any thread. */
+    CompletableFuture<Void> stop();
+}

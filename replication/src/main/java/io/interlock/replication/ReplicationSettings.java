@@ -1,0 +1,43 @@
+package io.interlock.replication;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The settings of one replica.
+ *
+ * @param replicaId the id in this replica's certificate
+ * @param listenAddress the {@code host:port} at which it accepts other replicas
+ * @param seedAddresses {@code host:port} by replica id, used until the replicated addresses are known
+ * @param leaderTimeoutMs how long a follower waits for a silent leader; heartbeats and elections scale with it
+ * @param snapshotIntervalEntries the number of entries between snapshots
+ */
+public record ReplicationSettings(
+        String replicaId,
+        String listenAddress,
+        Map<String, String> seedAddresses,
+        int leaderTimeoutMs,
+        int snapshotIntervalEntries) {
+    public static final int DEFAULT_LEADER_TIMEOUT_MS = 100;
+    public static final int DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 50_000;
+
+    public ReplicationSettings {
+        checkRange("leaderTimeoutMs", leaderTimeoutMs, 20, 60_000);
+        checkRange("snapshotIntervalEntries", snapshotIntervalEntries, 10, 1_000_000);
+        seedAddresses = Collections.unmodifiableMap(new TreeMap<>(seedAddresses));
+    }
+
+    /** Returns the default settings. */
+    public static ReplicationSettings of(String replicaId, String listenAddress, Map<String, String> seedAddresses) {
+        return new ReplicationSettings(
+                replicaId, listenAddress, seedAddresses, DEFAULT_LEADER_TIMEOUT_MS, DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
+    }
+
+    private static void checkRange(String name, int value, int minimum, int maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException(
+                    name + " must be between " + minimum + " and " + maximum + ", but is " + value);
+        }
+    }
+}
