@@ -1,0 +1,58 @@
+package io.interlock.simulator;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.transport.Identity;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration file of one simulator process. Exactly one process of a field has a {@code grid}; any process may
+ * host {@code stations}. Relative paths are resolved against the directory of the file.
+ *
+ * @param gridAddress the {@code host:port} at which the grid process listens and to which station processes connect
+ * @param recordFile a JSON Lines file of this process, to which it appends true changes, probe echoes and commands
+ */
+public record SimulatorConfiguration(
+        String tlsDirectory,
+        String gridAddress,
+        @Nullable Grid grid,
+        List<HostedStation> stations,
+        @Nullable String recordFile) {
+    /** The identity of every simulator process on the link to the grid process. */
+    public static final Identity IDENTITY = new Identity(Identity.Role.SIMULATOR, "simulator");
+
+    public SimulatorConfiguration {
+        if (grid == null && stations.isEmpty()) {
+            throw new InvalidInputException("a simulator configuration needs grid, stations or both");
+        }
+    }
+
+    /**
+     * The physical model of the whole grid, and the control API.
+     *
+     * @param stateFile stores the device positions across restarts
+     * @param controlAddress {@code host:port}; plain HTTP on loopback, otherwise HTTPS as {@link #IDENTITY}
+     * @param updateRate the initial total of updates per second, over all stations
+     */
+    public record Grid(
+            String modelFile,
+            String stateFile,
+            String controlAddress,
+            String controlToken,
+            int updateRate,
+            boolean manualField) {}
+
+    /**
+     * A station that runs in this process.
+     *
+     * @param iec104 makes the station listen for its gateways with IEC 60870-5-104, instead of dialing them
+     */
+    public record HostedStation(
+            String id, List<Gateway> gateways, @Nullable Iec104 iec104) {}
+
+    /** A gateway, and the {@code host:port} at which it accepts stations. */
+    public record Gateway(String id, String address) {}
+
+    /** The {@code host:port} of an IEC 104 station, and the CSV file with its addresses. */
+    public record Iec104(String listenAddress, String pointListFile) {}
+}
