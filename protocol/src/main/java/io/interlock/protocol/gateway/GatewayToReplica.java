@@ -1,0 +1,44 @@
+package io.interlock.protocol.gateway;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.telemetry.StationReport;
+import java.util.List;
+
+/** A message from a gateway to the leader. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = GatewayToReplica.CatalogRequest.class, name = "catalogRequest"),
+    @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
+})
+public sealed interface GatewayToReplica {
+    /** Requests the current {@link ReplicaToGateway.Catalog}, after a heartbeat named the unknown {@code catalogId}. */
+    record CatalogRequest(String catalogId) implements GatewayToReplica {}
+
+    /**
+     * Telemetry, to be applied in order: {@code reports}, then {@code links}. A gateway has a bounded number of
+     * uncommitted batches. After a change of term, connection or catalog it sends them again, without watermarks. The
+     * leader ignores, and does not acknowledge, a batch whose {@code term} or {@code catalogId} is not its own.
+     *
+     * @param batchId increases on one connection
+     * @param reports may hold several of one station
+     * @param hasAllLinks true in the first batch after such a change: each link that {@code links} omits is down
+     * @param links the current state of each of this gateway's links that changed
+     */
+    record ReportBatch(
+            long term,
+            String catalogId,
+            long batchId,
+            List<StationReport> reports,
+            boolean hasAllLinks,
+            List<LinkState> links)
+            implements GatewayToReplica {}
+
+    /**
+     * The state of the link between the sending gateway and a station.
+     *
+     * @param hasPrivateStream true if the gateway assigns the epoch and sequence numbers (IEC 60870-5-104), so that the
+     *     two gateways of the station report different streams and the leader must follow one of them
+     */
+    record LinkState(String station, boolean isUp, boolean hasPrivateStream) {}
+}

@@ -1,0 +1,53 @@
+package io.interlock.protocol.gateway;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.telemetry.FieldCommand;
+import java.util.List;
+
+/** A message from the leader to a gateway. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = ReplicaToGateway.LeaderHeartbeat.class, name = "leaderHeartbeat"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.Catalog.class, name = "catalog"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.BatchCommitted.class, name = "batchCommitted"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.SnapshotRequest.class, name = "snapshotRequest"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.DeliverCommand.class, name = "deliverCommand")
+})
+public sealed interface ReplicaToGateway {
+    /** The frame limit in both directions. */
+    int MAX_FRAME_BYTES = 64 << 20;
+
+    /**
+     * Announces the leader and its log time. The leader sends it as soon as it has committed an entry in {@code term},
+     * on each new connection, and then about every 100 ms.
+     *
+     * @param logTimeMs the log time at or before sending
+     * @param catalogId changes whenever the content of the {@link Catalog} does, and is equal on all replicas
+     */
+    record LeaderHeartbeat(long term, long incarnation, long logTimeMs, String catalogId) implements ReplicaToGateway {}
+
+    /** All that a gateway knows of the model. It answers a {@link GatewayToReplica.CatalogRequest}. */
+    record Catalog(String catalogId, List<StationPoints> stations) implements ReplicaToGateway {}
+
+    /**
+     * Acknowledges all batches up to {@code batchId} on this connection. For a batch that needed no log entry of its
+     * own, such as a duplicate, the leader waits until the entries that it had appended before are committed.
+     */
+    record BatchCommitted(long batchId) implements ReplicaToGateway {}
+
+    /** Requests a report with a snapshot of each station. The gateway answers from memory, if its link is up. */
+    record SnapshotRequest(List<String> stations) implements ReplicaToGateway {}
+
+    /**
+     * Carries a committed dispatch. The leader may send it to every gateway, any number of times: only the owner of the
+     * command's epoch executes it, and only once.
+     */
+    record DeliverCommand(FieldCommand command) implements ReplicaToGateway {}
+
+    /** The points that a station may report. */
+    record StationPoints(String station, List<String> switches, List<SensorThreshold> sensors) {}
+
+    /** A sensor is live at {@code liveThresholdKv} or more. */
+    record SensorThreshold(String sensor, double liveThresholdKv) {}
+}
