@@ -1,0 +1,42 @@
+package io.interlock.client;
+
+import io.interlock.core.InvalidInputException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of {@code cluster.json}, which {@code interlock up} writes for clients.
+ *
+ * @param caCertificate path of the PEM certificate to trust, if the URLs are HTTPS
+ */
+public record ClusterFile(
+        List<Replica> replicas,
+        List<Gateway> gateways,
+        String simulatorUrl,
+        String simulatorToken,
+        Map<String, User> users,
+        @Nullable String caCertificate) {
+    public static final String FILE_NAME = "cluster.json";
+
+    /** A replica process and the base URL of its HTTP API. */
+    public record Replica(String id, String url, long pid) {}
+
+    /** A gateway process. */
+    public record Gateway(String id, long pid) {}
+
+    /** The credentials of a user. */
+    public record User(String token) {}
+
+    public List<String> getReplicaUrls() {
+        return replicas.stream().map(Replica::url).toList();
+    }
+
+    public String getToken(String userId) {
+        User user = users.get(userId);
+        if (user == null) {
+            throw new InvalidInputException(FILE_NAME + " has no user \"" + userId + "\"");
+        }
+        return user.token();
+    }
+}
