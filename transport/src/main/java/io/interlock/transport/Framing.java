@@ -14,4 +14,8 @@ public record Framing(int startByte, int lengthFieldBytes, int maxPayloadBytes) 
     public static Framing ofLengthPrefix(int maxPayloadBytes) {
         return new Framing(NO_START_BYTE, 4, maxPayloadBytes);
     }
+
+    String describeOversizedFrame(long length) {
+        return "frame of " + length + " bytes exceeds the limit of " + maxPayloadBytes + " bytes";
+    }
 }

@@ -1,0 +1,70 @@
+package io.interlock.cli;
+
+import io.interlock.core.InvalidInputException;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.ServiceLoader;
+import org.slf4j.LoggerFactory;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of the {@code interlock} command. */
+@Command(
+        name = "interlock",
+        description = "Network-wide switching interlock.",
+        version = "interlock 1.0.0",
+        mixinStandardHelpOptions = true,
+        usageHelpAutoWidth = true,
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final int EXIT_INTERNAL_ERROR = 70;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        // After an unexpected exception the state of a service is undefined, so it must not answer again.
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
+            try {
+                LoggerFactory.getLogger(Main.class)
+                        .error("Stopping after an exception on thread {}", thread.getName(), error);
+            } finally {
+                Runtime.getRuntime().halt(EXIT_INTERNAL_ERROR);
+            }
+        });
+        System.exit(createCommandLine(arguments).execute(arguments));
+    }
+
+    /** Builds only the subcommand that {@code arguments} names, if any, because each one adds start-up time. */
+    public static CommandLine createCommandLine(String... arguments) {
+        List<ServiceLoader.Provider<Subcommand>> all = ServiceLoader.load(Subcommand.class).stream()
+                .sorted(Comparator.comparing(Main::getCommandName))
+                .toList();
+        List<ServiceLoader.Provider<Subcommand>> named = all.stream()
+                .filter(provider ->
+                        arguments.length > 0 && getCommandName(provider).equals(arguments[0]))
+                .toList();
+        CommandLine commandLine = new CommandLine(new Main());
+        (named.isEmpty() ? all : named).forEach(provider -> commandLine.addSubcommand(provider.get()));
+        return commandLine
+                .addSubcommand(new AutoComplete.GenerateCompletion())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler((error, command, parseResult) -> reportError(error, command));
+    }
+
+    private static String getCommandName(ServiceLoader.Provider<Subcommand> provider) {
+        return provider.type().getAnnotation(Command.class).name();
+    }
+
+    private static int reportError(Exception error, CommandLine command) {
+        if (error instanceof InvalidInputException || error instanceof UncheckedIOException) {
+            command.getErr().println("error: " + error.getMessage());
+            return CommandLine.ExitCode.USAGE;
+        }
+        error.printStackTrace(command.getErr());
+        return EXIT_INTERNAL_ERROR;
+    }
+}

@@ -1,0 +1,137 @@
+package io.interlock.protocol.codec;
+
+import io.interlock.core.InvalidInputException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * A UTF-8 table as a spreadsheet saves it. The header is the first row that has every required column, which also
+ * determines the separator; title rows above it and empty rows are skipped. Column names are compared by their
+ * letters and digits, in any case.
+ *
+ * @param columns the normalized names in the header
+ */
+public record CsvTable(List<String> columns, List<Row> rows) {
+    private static final String SEPARATORS = ",;\t|";
+    private static final int MAX_TITLE_ROWS = 50;
+    private static final Pattern NON_ALPHANUMERIC = Pattern.compile("[^\\p{L}\\p{N}]");
+    private static final Pattern PADDING = Pattern.compile("^[\\h\\v]++|(?<![\\h\\v])[\\h\\v]++$");
+
+    /** One data row. {@code lineNumber} is the line of the file on which it ends, from 1. */
+    public record Row(long lineNumber, List<String> columns, List<String> cells) {
+        /** Returns the trimmed cell, or an empty string if the table or this row has no such column. */
+        public String get(String column) {
+            int index = columns.indexOf(normalizeName(column));
+            return index >= 0 && index < cells.size() ? cells.get(index) : "";
+        }
+
+        public String getRequired(String column) {
+            String cell = get(column);
+            if (cell.isEmpty()) {
+                throw createError("column \"" + column + "\" is empty");
+            }
+            return cell;
+        }
+
+        public InvalidInputException createError(String cause) {
+            return new InvalidInputException("line " + lineNumber + ": " + cause);
+        }
+    }
+
+    public static CsvTable parse(byte[] content, List<String> requiredColumns) {
+        String text = decodeText(content);
+        List<String> requiredNames =
+                requiredColumns.stream().map(CsvTable::normalizeName).toList();
+        for (int index = 0; index < SEPARATORS.length(); index++) {
+            CSVFormat format = CSVFormat.EXCEL
+                    .builder()
+                    .setDelimiter(SEPARATORS.charAt(index))
+                    .setIgnoreSurroundingSpaces(true)
+                    .get();
+            try {
+                long headerNumber = findHeader(text, format, requiredNames);
+                if (headerNumber > 0) {
+                    return readTable(text, format.builder().setLenientEof(false).get(), headerNumber);
+                }
+            } catch (IOException | UncheckedIOException e) {
+                Throwable cause = e.getCause() == null ? e : e.getCause();
+                throw new InvalidInputException("invalid CSV: " + cause.getMessage(), e);
+            }
+        }
+        throw new InvalidInputException(
+                "no header row with the columns %s in the first %d rows".formatted(requiredColumns, MAX_TITLE_ROWS));
+    }
+
+    /** Returns the letters and digits of {@code name} in lower case. */
+    public static String normalizeName(String name) {
+        return NON_ALPHANUMERIC.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+    }
+
+    private static String decodeText(byte[] content) {
+        try {
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(content))
+                    .toString()
+                    .replace("\uFEFF", "");
+        } catch (CharacterCodingException e) {
+            throw new InvalidInputException("the table is not UTF-8 text; save it as \"CSV UTF-8\"", e);
+        }
+    }
+
+    /** Returns the record number of the header, or 0 if there is none. */
+    private static long findHeader(String text, CSVFormat format, List<String> requiredNames) throws IOException {
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+            return parser.stream()
+                    .limit(MAX_TITLE_ROWS)
+                    .filter(record -> normalizeNames(record).containsAll(requiredNames))
+                    .mapToLong(CSVRecord::getRecordNumber)
+                    .findFirst()
+                    .orElse(0);
+        }
+    }
+
+    private static CsvTable readTable(String text, CSVFormat format, long headerNumber) throws IOException {
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+            Iterator<CSVRecord> records = parser.iterator();
+            for (long number = 1; number < headerNumber; number++) {
+                records.next();
+            }
+            List<String> columns = normalizeNames(records.next());
+            Set<String> uniqueColumns = new HashSet<>();
+            for (String column : columns) {
+                if (!column.isEmpty() && !uniqueColumns.add(column)) {
+                    throw new InvalidInputException("the header has the column \"" + column + "\" twice");
+                }
+            }
+            List<Row> rows = new ArrayList<>();
+            while (records.hasNext()) {
+                List<String> cells = records.next().stream()
+                        .map(cell -> PADDING.matcher(cell).replaceAll(""))
+                        .toList();
+                Row row = new Row(parser.getCurrentLineNumber(), columns, cells);
+                if (!cells.stream().skip(columns.size()).allMatch(String::isEmpty)) {
+                    throw row.createError(
+                            "the row has " + cells.size() + " cells, but the header has " + columns.size());
+                }
+                if (!cells.stream().allMatch(String::isEmpty)) {
+                    rows.add(row);
+                }
+            }
+            return new CsvTable(columns, List.copyOf(rows));
+        }
+    }
+}

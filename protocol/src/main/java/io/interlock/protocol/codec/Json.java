@@ -1,0 +1,114 @@
+package io.interlock.protocol.codec;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import io.interlock.core.InvalidInputException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+
+/** Reads and writes records as JSON. Unknown and duplicate fields are errors, so a typing mistake is never ignored. */
+public final class Json {
+    public static final int MAX_FILE_BYTES = 512 << 20;
+    private static final int MAX_NESTING_DEPTH = 32;
+
+    private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(MAX_NESTING_DEPTH)
+                            .build())
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_TRAILING_COMMA)
+                    .build())
+            .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .addModule(new RecordModule())
+            .addModule(new SimpleModule()
+                    .addSerializer(Path.class, ToStringSerializer.instance)
+                    .addDeserializer(Path.class, new PathDeserializer()))
+            .build();
+
+    private Json() {}
+
+    /** Returns the shared mapper, for trees and streaming. Callers must not reconfigure it. */
+    public static ObjectMapper getMapper() {
+        return MAPPER;
+    }
+
+    /** Reads {@code file}. A relative {@link Path} value is resolved against the directory of {@code file}. */
+    public static <T> T read(Path file, Class<T> type) {
+        byte[] content = FileAccess.readBytes(file, MAX_FILE_BYTES);
+        try {
+            return parse(MAPPER.readerFor(type).withAttribute(Path.class, file.toAbsolutePath()), content);
+        } catch (InvalidInputException e) {
+            throw new InvalidInputException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Reads {@code content}, or throws {@link InvalidInputException} with the location and the cause. */
+    public static <T> T read(byte[] content, Class<T> type) {
+        return parse(MAPPER.readerFor(type), content);
+    }
+
+    public static byte[] write(Object value) {
+        return serialize(MAPPER.writer(), value);
+    }
+
+    /** Replaces {@code file} atomically with the indented form of {@code value}. */
+    public static void write(Path file, Object value) {
+        FileAccess.writeAtomically(file, (format(value) + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns the indented form of {@code value}. */
+    public static String format(Object value) {
+        return new String(serialize(MAPPER.writerWithDefaultPrettyPrinter(), value), StandardCharsets.UTF_8);
+    }
+
+    private static <T> T parse(ObjectReader reader, byte[] content) {
+        T value;
+        try {
+            value = reader.readValue(content);
+        } catch (JsonProcessingException e) {
+            throw new InvalidInputException(JsonErrors.describeError(e), e);
+        } catch (IOException e) {
+            throw new InvalidInputException("invalid JSON: " + e.getMessage(), e);
+        }
+        if (value == null) {
+            throw new InvalidInputException("expected a JSON object, found null");
+        }
+        return value;
+    }
+
+    private static byte[] serialize(ObjectWriter writer, Object value) {
+        try {
+            return writer.writeValueAsBytes(value);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static final class PathDeserializer extends JsonDeserializer<Path> {
+        @Override
+        public Path deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            Path path = Path.of(context.readValue(parser, String.class));
+            return context.getAttribute(Path.class) instanceof Path file
+                    ? file.resolveSibling(path).normalize()
+                    : path;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.interlock.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
+
+/** TLS 1.3 in which both ends present a certificate of the cluster's authority that names their {@link Identity}. */
+final class MutualTls {
+    private static final long HANDSHAKE_TIMEOUT_MS = 30_000;
+
+    /** Verifies certificates, so that many stations reconnecting do not delay the open connections of a loop. */
+    private static final Executor HANDSHAKE_EXECUTOR = Executors.newFixedThreadPool(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+            new DefaultThreadFactory("tls-handshake", true));
+
+    private final SslContext serverContext;
+    private final SslContext clientContext;
+
+    MutualTls(TlsFiles files) {
+        File certificate = files.certificate().toFile();
+        File privateKey = files.privateKey().toFile();
+        try {
+            serverContext = buildContext(
+                    SslContextBuilder.forServer(certificate, privateKey).clientAuth(ClientAuth.REQUIRE), files);
+            // The identity in the certificate is checked instead of the host name.
+            clientContext = buildContext(
+                    SslContextBuilder.forClient()
+                            .keyManager(certificate, privateKey)
+                            .endpointIdentificationAlgorithm(null),
+                    files);
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new UncheckedIOException(
+                    "cannot load the TLS files of " + certificate + ": " + e.getMessage(), new IOException(e));
+        }
+    }
+
+    private static SslContext buildContext(SslContextBuilder builder, TlsFiles files) throws SSLException {
+        return builder.trustManager(files.caCertificate().toFile())
+                .protocols("TLSv1.3")
+                .build();
+    }
+
+    SslHandler createHandler(ByteBufAllocator allocator, boolean isClient) {
+        SslHandler handler = (isClient ? clientContext : serverContext).newHandler(allocator, HANDSHAKE_EXECUTOR);
+        handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
+        return handler;
+    }
+
+    static Identity readPeerIdentity(SSLSession session) throws SSLException {
+        X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+        try {
+            return Stream.ofNullable(certificate.getSubjectAlternativeNames())
+                    .flatMap(Collection::stream)
+                    .flatMap(name -> Identity.parseUri(String.valueOf(name.get(1))).stream())
+                    .findFirst()
+                    .orElseThrow(() ->
+                            new SSLException("the peer certificate has no urn:interlock subject alternative name"));
+        } catch (CertificateParsingException e) {
+            throw new SSLException("the peer certificate is malformed", e);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.interlock.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
+
+/** TCP connections on {@link NettyEventLoop}s. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty returns the same future from addListener and close.
+public final class NettyNetwork implements Network {
+    private static final int CONNECT_TIMEOUT_MS = 2_000;
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
+    private static final WriteBufferWaterMark SEND_WATERMARK = new WriteBufferWaterMark(256 << 10, 512 << 10);
+
+    /** Name lookups block, so they never run on an event loop. */
+    private static final Executor RESOLVER =
+            Executors.newFixedThreadPool(4, new DefaultThreadFactory("resolver", true));
+
+    private static final NettyEventLoop ACCEPTOR = new NettyEventLoop("acceptor");
+
+    private final @Nullable MutualTls tls;
+
+    private NettyNetwork(@Nullable MutualTls tls) {
+        this.tls = tls;
+    }
+
+    public static NettyNetwork createWithTls(TlsFiles files) {
+        return new NettyNetwork(new MutualTls(files));
+    }
+
+    /** For IEC 104 stations that have no TLS. Peers are not authenticated. */
+    public static NettyNetwork createPlain() {
+        return new NettyNetwork(null);
+    }
+
+    @Override
+    public Cancellable listen(
+            EventLoop loop, String address, Framing framing, Supplier<ConnectionHandler> handlerFactory) {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(ACCEPTOR.getDelegate(), ((NettyEventLoop) loop).getDelegate())
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(createInitializer(framing, handlerFactory, null))
+                .bind(Addresses.resolve(Addresses.parse(address)))
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new UncheckedIOException(
+                    "cannot listen on " + address + ": " + NettyConnection.describeError(binding.cause()),
+                    new IOException(binding.cause()));
+        }
+        return () -> binding.channel().close().awaitUninterruptibly();
+    }
+
+    @Override
+    public void connect(
+            EventLoop loop, String address, Identity expectedPeer, Framing framing, ConnectionHandler handler) {
+        InetSocketAddress unresolvedAddress = Addresses.parse(address);
+        Bootstrap bootstrap = new Bootstrap()
+                .group(((NettyEventLoop) loop).getDelegate())
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .disableResolver()
+                .handler(createInitializer(framing, () -> handler, expectedPeer));
+        RESOLVER.execute(() -> {
+            InetSocketAddress resolvedAddress = Addresses.resolve(unresolvedAddress);
+            loop.execute(() -> bootstrap.connect(resolvedAddress).addListener(attempt -> {
+                if (!attempt.isSuccess()) {
+                    loop.execute(() -> handler.onClose(
+                            "cannot connect to " + address + ": " + NettyConnection.describeError(attempt.cause())));
+                }
+            }));
+        });
+    }
+
+    private ChannelInitializer<Channel> createInitializer(
+            Framing framing, Supplier<ConnectionHandler> handlerFactory, @Nullable Identity expectedPeer) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channel.config().setWriteBufferWaterMark(SEND_WATERMARK);
+                channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                channel.config()
+                        .setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_INTERVAL_SECONDS);
+                channel.config()
+                        .setOption(
+                                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+                                KEEPALIVE_INTERVAL_SECONDS);
+                if (tls != null) {
+                    channel.pipeline().addLast(tls.createHandler(channel.alloc(), expectedPeer != null));
+                }
+                channel.pipeline()
+                        .addLast(
+                                new FrameDecoder(framing),
+                                new NettyConnection(channel, framing, handlerFactory.get(), expectedPeer));
+            }
+        };
+    }
+}

@@ -1,0 +1,123 @@
+package io.interlock.transport.simulation;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * A seeded, single-threaded scheduler with a virtual clock and network. The same seed gives the same execution. An
+ * exception from any task propagates to the caller of {@link #runFor} or {@link #runUntil}.
+ */
+public final class SimulatedWorld {
+    private record Event(long timeNs, long sequence, Runnable task) {}
+
+    private record Route(String fromHost, String toHost) {}
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparingLong(Event::sequence));
+    private final Set<Route> blockedRoutes = new HashSet<>();
+    private final List<Runnable> retransmissions = new ArrayList<>();
+    private final List<RuntimeException> frameErrors = new ArrayList<>();
+    private final SplittableRandom random;
+    final Map<String, SimulatedNetwork.Listener> listeners = new HashMap<>();
+
+    private long timeNs;
+    private long eventCount;
+    private long minLatencyNs = 50_000;
+    private long maxLatencyNs = 500_000;
+
+    public SimulatedWorld(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    /** Returns true time since the start, which no simulated process can read. */
+    public long getTimeNs() {
+        return timeNs;
+    }
+
+    /** Returns the number of events scheduled so far, a cheap fingerprint of the execution. */
+    public long getEventCount() {
+        return eventCount;
+    }
+
+    /** Returns a new generator derived from the seed. */
+    public RandomGenerator createRandom() {
+        return random.split();
+    }
+
+    /** Starts a process with its own clock origin. Partitions name {@code host}, and so outlast a restart. */
+    public SimulatedProcess startProcess(String host) {
+        return new SimulatedProcess(this, host, random.nextLong(-(1L << 50), 1L << 50));
+    }
+
+    /** Sets the range of the one-way network delay. */
+    public void setLatency(long minNs, long maxNs) {
+        minLatencyNs = minNs;
+        maxLatencyNs = maxNs;
+    }
+
+    /** Holds everything sent in one direction, as TCP does, until {@link #heal}. Connection attempts time out. */
+    public void block(String fromHost, String toHost) {
+        blockedRoutes.add(new Route(fromHost, toHost));
+    }
+
+    public void partition(String firstHost, String secondHost) {
+        block(firstHost, secondHost);
+        block(secondHost, firstHost);
+    }
+
+    public void heal() {
+        blockedRoutes.clear();
+        retransmissions.forEach(task -> schedule(drawLatencyNs(), task));
+        retransmissions.clear();
+    }
+
+    /** Returns the exceptions from frame handlers. Each closed its connection, as on a real network. */
+    public List<RuntimeException> getFrameErrors() {
+        return frameErrors;
+    }
+
+    /** Schedules {@code task} outside any process. */
+    public void schedule(long delayNs, Runnable task) {
+        events.add(new Event(timeNs + Math.max(0, delayNs), eventCount++, task));
+    }
+
+    public void runFor(long durationNs) {
+        runUntil(() -> false, durationNs);
+    }
+
+    /** Runs until {@code condition} holds, and returns false if {@code timeoutNs} of virtual time passes first. */
+    public boolean runUntil(BooleanSupplier condition, long timeoutNs) {
+        long deadlineNs = timeNs + timeoutNs;
+        while (!condition.getAsBoolean()) {
+            if (events.isEmpty() || events.peek().timeNs() > deadlineNs) {
+                timeNs = deadlineNs;
+                return false;
+            }
+            Event event = events.remove();
+            timeNs = event.timeNs();
+            event.task().run();
+        }
+        return true;
+    }
+
+    long drawLatencyNs() {
+        return random.nextLong(minLatencyNs, maxLatencyNs + 1);
+    }
+
+    boolean isBlocked(SimulatedProcess sender, SimulatedProcess receiver) {
+        return !blockedRoutes.isEmpty() && blockedRoutes.contains(new Route(sender.getHost(), receiver.getHost()));
+    }
+
+    void runAfterHealing(Runnable task) {
+        retransmissions.add(task);
+    }
+}
