@@ -4,6 +4,8 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
@@ -14,8 +16,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +54,27 @@ public final class NettyNetwork implements Network {
 
     @Override
     public Cancellable listen(
-            EventLoop loop, String address, Framing framing, Supplier<ConnectionHandler> handlerFactory) {
+            List<EventLoop> loops,
+            String address,
+            Framing framing,
+            Function<EventLoop, ConnectionHandler> handlerFactory) {
+        var distributor = new ChannelInboundHandlerAdapter() {
+            private int acceptedCount;
+
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                Channel channel = (Channel) message;
+                EventLoop loop = loops.get(Math.floorMod(acceptedCount++, loops.size()));
+                channel.pipeline().addLast(createInitializer(framing, () -> handlerFactory.apply(loop), null));
+                ((NettyEventLoop) loop).getDelegate().register(channel);
+            }
+        };
         ChannelFuture binding = new ServerBootstrap()
-                .group(ACCEPTOR.getDelegate(), ((NettyEventLoop) loop).getDelegate())
+                .group(ACCEPTOR.getDelegate())
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(createInitializer(framing, handlerFactory, null))
+                .handler(distributor)
+                .childHandler(new ChannelInboundHandlerAdapter())
                 .bind(Addresses.resolve(Addresses.parse(address)))
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {

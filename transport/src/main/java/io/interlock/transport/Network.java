@@ -1,5 +1,7 @@
 package io.interlock.transport;
 
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Creates framed, ordered connections under one identity. Handlers run on the {@code loop} that the caller passes. */
@@ -9,7 +11,17 @@ public interface Network {
      *
      * @throws java.io.UncheckedIOException if {@code address} cannot be bound
      */
-    Cancellable listen(EventLoop loop, String address, Framing framing, Supplier<ConnectionHandler> handlerFactory);
+    default Cancellable listen(
+            EventLoop loop, String address, Framing framing, Supplier<ConnectionHandler> handlerFactory) {
+        return listen(List.of(loop), address, framing, assignedLoop -> handlerFactory.get());
+    }
+
+    /** Accepts connections and assigns them to {@code loops} in turn. {@code handlerFactory} runs on the assigned loop. */
+    Cancellable listen(
+            List<EventLoop> loops,
+            String address,
+            Framing framing,
+            Function<EventLoop, ConnectionHandler> handlerFactory);
 
     /**
      * Makes one connection attempt. A failure, including a peer whose identity is not {@code expectedPeer}, calls

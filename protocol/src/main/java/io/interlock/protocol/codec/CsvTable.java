@@ -134,4 +134,8 @@ public record CsvTable(List<String> columns, List<Row> rows) {
             return new CsvTable(columns, List.copyOf(rows));
         }
     }
+
+    private static List<String> normalizeNames(CSVRecord record) {
+        return record.stream().map(CsvTable::normalizeName).toList();
+    }
 }

@@ -8,6 +8,8 @@ import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
 import java.io.UncheckedIOException;
 import java.net.BindException;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The listeners and connection attempts of one identity in a {@link SimulatedProcess}. */
@@ -18,11 +20,14 @@ record SimulatedNetwork(SimulatedWorld world, SimulatedProcess process, Identity
 
     @Override
     public Cancellable listen(
-            EventLoop loop, String address, Framing framing, Supplier<ConnectionHandler> handlerFactory) {
+            List<EventLoop> loops,
+            String address,
+            Framing framing,
+            Function<EventLoop, ConnectionHandler> handlerFactory) {
         if (findListener(address) != null) {
             throw new UncheckedIOException(new BindException("address " + address + " is in use"));
         }
-        Listener listener = new Listener(this, framing, handlerFactory);
+        Listener listener = new Listener(this, framing, () -> handlerFactory.apply(loops.getFirst()));
         world.listeners.put(address, listener);
         return () -> world.listeners.remove(address, listener);
     }
