@@ -54,7 +54,7 @@ public final class Json {
     public static <T> T read(Path file, Class<T> type) {
         byte[] content = FileAccess.readBytes(file, MAX_FILE_BYTES);
         try {
-            return parse(MAPPER.readerFor(type).withAttribute(Path.class, file.toAbsolutePath()), content);
+            return parse(MAPPER.reader().withAttribute(Path.class, file.toAbsolutePath()), content, type);
         } catch (InvalidInputException e) {
             throw new InvalidInputException(file + ": " + e.getMessage(), e);
         }
@@ -62,7 +62,7 @@ public final class Json {
 
     /** Reads {@code content}, or throws {@link InvalidInputException} with the location and the cause. */
     public static <T> T read(byte[] content, Class<T> type) {
-        return parse(MAPPER.readerFor(type), content);
+        return parse(MAPPER.reader(), content, type);
     }
 
     public static byte[] write(Object value) {
@@ -79,10 +79,10 @@ public final class Json {
         return new String(serialize(MAPPER.writerWithDefaultPrettyPrinter(), value), StandardCharsets.UTF_8);
     }
 
-    private static <T> T parse(ObjectReader reader, byte[] content) {
+    private static <T> T parse(ObjectReader reader, byte[] content, Class<T> type) {
         T value;
         try {
-            value = reader.readValue(content);
+            value = reader.forType(type).readValue(content);
         } catch (JsonProcessingException e) {
             throw new InvalidInputException(JsonErrors.describeError(e), e);
         } catch (IOException e) {
