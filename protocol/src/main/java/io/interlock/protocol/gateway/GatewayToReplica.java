@@ -8,10 +8,14 @@ import java.util.List;
 /** A message from a gateway to the leader. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
+    @JsonSubTypes.Type(value = GatewayToReplica.KeepAlive.class, name = "keepAlive"),
     @JsonSubTypes.Type(value = GatewayToReplica.CatalogRequest.class, name = "catalogRequest"),
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
 })
 public sealed interface GatewayToReplica {
+    /** Sent to every replica and ignored by it. It makes TCP detect a half-open connection. */
+    record KeepAlive() implements GatewayToReplica {}
+
     /** Requests the current {@link ReplicaToGateway.Catalog}, after a heartbeat named the unknown {@code catalogId}. */
     record CatalogRequest(String catalogId) implements GatewayToReplica {}
 
