@@ -1,0 +1,96 @@
+package io.interlock.core.model;
+
+import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.core.model.ModelDefinition.Source;
+import io.interlock.core.model.ModelDefinition.Switch;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The node graph in compressed sparse row form. An element with more than two ends is a star on its first end. */
+public final class Adjacency {
+    private static final EdgeKind[] KINDS = EdgeKind.values();
+    private static final int KIND_BITS = 3;
+
+    private final int[] offsets;
+    /** Two words for each directed edge, on one cache line: the target node, then the element index and kind. */
+    private final int[] edgeWords;
+
+    private record Edge(int from, int to, EdgeKind kind, int element) {}
+
+    Adjacency(ModelDefinition definition, IdIndex nodes) {
+        List<Edge> edges = listEdges(definition, nodes);
+        offsets = new int[nodes.size() + 1];
+        for (Edge edge : edges) {
+            offsets[edge.from() + 1]++;
+        }
+        for (int node = 0; node < nodes.size(); node++) {
+            offsets[node + 1] += offsets[node];
+        }
+        edgeWords = new int[2 * edges.size()];
+        int[] nextSlots = offsets.clone();
+        for (Edge edge : edges) {
+            int slot = nextSlots[edge.from()]++;
+            edgeWords[2 * slot] = edge.to();
+            edgeWords[2 * slot + 1] =
+                    (edge.element() << KIND_BITS) | edge.kind().ordinal();
+        }
+    }
+
+    private static List<Edge> listEdges(ModelDefinition definition, IdIndex nodes) {
+        List<Edge> edges = new ArrayList<>();
+        for (int index = 0; index < definition.switches().size(); index++) {
+            Switch device = definition.switches().get(index);
+            if (device.node2() != null) {
+                EdgeKind kind = device.kind() == SwitchKind.BREAKER ? EdgeKind.BREAKER : EdgeKind.ISOLATOR;
+                addStar(edges, nodes, List.of(device.node1(), device.node2()), kind, index);
+            }
+        }
+        for (EdgeKind kind : List.of(EdgeKind.LINE, EdgeKind.TRANSFORMER)) {
+            List<Branch> branches = kind == EdgeKind.LINE ? definition.lines() : definition.transformers();
+            for (int index = 0; index < branches.size(); index++) {
+                addStar(edges, nodes, branches.get(index).nodes(), kind, index);
+            }
+        }
+        Map<String, List<String>> externalNetworks = new LinkedHashMap<>();
+        for (Source source : definition.sources()) {
+            if (source.externalNetwork() != null) {
+                externalNetworks
+                        .computeIfAbsent(source.externalNetwork(), name -> new ArrayList<>())
+                        .add(source.node());
+            }
+        }
+        externalNetworks.values().forEach(ends -> addStar(edges, nodes, ends, EdgeKind.EXTERNAL, 0));
+        return edges;
+    }
+
+    private static void addStar(List<Edge> edges, IdIndex nodes, List<String> ends, EdgeKind kind, int element) {
+        int center = nodes.findIndex(ends.getFirst());
+        for (String end : ends) {
+            int node = nodes.findIndex(end);
+            if (node != center) {
+                edges.add(new Edge(center, node, kind, element));
+                edges.add(new Edge(node, center, kind, element));
+            }
+        }
+    }
+
+    /** Returns the first edge of {@code node}. Its edges end before {@code getFirstEdge(node + 1)}. */
+    public int getFirstEdge(int node) {
+        return offsets[node];
+    }
+
+    public int getTarget(int edge) {
+        return edgeWords[2 * edge];
+    }
+
+    public EdgeKind getKind(int edge) {
+        return KINDS[edgeWords[2 * edge + 1] & ((1 << KIND_BITS) - 1)];
+    }
+
+    /** Returns the index of the edge's switch, line or transformer in its list of the model definition. */
+    public int getElement(int edge) {
+        return edgeWords[2 * edge + 1] >>> KIND_BITS;
+    }
+}

@@ -1,0 +1,273 @@
+package io.interlock.core.model;
+
+import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.core.model.ModelDefinition.Node;
+import io.interlock.core.model.ModelDefinition.Switch;
+import io.interlock.core.model.ModelDefinition.VoltageSensor;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A validated, immutable network with dense indices. Equal definitions compile to equal indices.
+ *
+ * <p>A <em>point</em> is anything that a station reports: the switches in definition order, then the voltage sensors.
+ * Nodes are sorted by station. A <em>section</em> is a maximal set of nodes joined by lines alone.
+ */
+public final class GridModel {
+    private final ModelDefinition definition;
+    private final IdIndex stations = new IdIndex("station");
+    private final IdIndex nodes = new IdIndex("node");
+    private final IdIndex points = new IdIndex("device");
+    private final IdIndex loads = new IdIndex("load");
+    private final IdIndex sources = new IdIndex("source");
+    private final List<Node> sortedNodes;
+    private final SwitchKind[] switchKinds;
+    private final int[] nodeStations;
+    private final int[] pointStations;
+    /** Two entries for each point: node1 and node2. */
+    private final int[] terminals;
+
+    private final int[] nodeSections;
+    private final int sectionCount;
+    private final Adjacency adjacency;
+    private final IndexGroups stationNodes;
+    private final IndexGroups stationPoints;
+    private final IndexGroups sectionNodes;
+    private final IndexGroups shuntPoints;
+    private final IndexGroups nodeLoads;
+    private final IndexGroups nodeSources;
+
+    /** Validates and indexes {@code definition}. Throws InvalidInputException naming each bad element and the cause. */
+    public static GridModel compile(ModelDefinition definition) {
+        ModelValidator.validateDefinition(definition);
+        return new GridModel(definition);
+    }
+
+    private GridModel(ModelDefinition definition) {
+        this.definition = definition;
+        definition.stations().forEach(station -> stations.addElement(station.id(), station.name()));
+        definition.loads().forEach(load -> loads.addElement(load.id(), load.name()));
+        definition.sources().forEach(source -> sources.addElement(source.id(), source.name()));
+        sortedNodes = definition.nodes().stream()
+                .sorted(Comparator.comparingInt(node -> stations.findIndex(node.station())))
+                .toList();
+        sortedNodes.forEach(node -> nodes.addElement(node.id(), node.name()));
+        nodeStations = sortedNodes.stream()
+                .mapToInt(node -> stations.findIndex(node.station()))
+                .toArray();
+        switchKinds = definition.switches().stream().map(Switch::kind).toArray(SwitchKind[]::new);
+
+        int pointCount = switchKinds.length + definition.voltageSensors().size();
+        pointStations = new int[pointCount];
+        terminals = new int[2 * pointCount];
+        indexPoints();
+        adjacency = new Adjacency(definition, nodes);
+        nodeSections = new int[nodes.size()];
+        sectionCount = labelSections();
+
+        stationNodes = new IndexGroups(stations.size(), nodes.size(), this::getNodeStation);
+        stationPoints = new IndexGroups(stations.size(), pointCount, this::getPointStation);
+        sectionNodes = new IndexGroups(sectionCount, nodes.size(), this::getNodeSection);
+        shuntPoints = new IndexGroups(
+                nodes.size(),
+                pointCount,
+                point -> getNode2(point) == IdIndex.ABSENT ? getNode1(point) : IdIndex.ABSENT);
+        nodeLoads = new IndexGroups(
+                nodes.size(),
+                loads.size(),
+                load -> nodes.findIndex(definition.loads().get(load).node()));
+        nodeSources = new IndexGroups(
+                nodes.size(),
+                sources.size(),
+                source -> nodes.findIndex(definition.sources().get(source).node()));
+    }
+
+    private void indexPoints() {
+        Arrays.fill(terminals, IdIndex.ABSENT);
+        for (Switch device : definition.switches()) {
+            int point = points.size();
+            points.addElement(device.id(), device.name());
+            pointStations[point] = stations.findIndex(device.station());
+            terminals[2 * point] = nodes.findIndex(device.node1());
+            if (device.node2() != null) {
+                terminals[2 * point + 1] = nodes.findIndex(device.node2());
+            }
+        }
+        for (VoltageSensor sensor : definition.voltageSensors()) {
+            int point = points.size();
+            points.addElement(sensor.id(), sensor.name());
+            terminals[2 * point] = nodes.findIndex(sensor.node());
+            pointStations[point] = nodeStations[terminals[2 * point]];
+        }
+    }
+
+    private int labelSections() {
+        Arrays.fill(nodeSections, IdIndex.ABSENT);
+        IntArrayList stack = new IntArrayList();
+        int count = 0;
+        for (int start = 0; start < nodeSections.length; start++) {
+            if (nodeSections[start] == IdIndex.ABSENT) {
+                nodeSections[start] = count++;
+                stack.push(start);
+            }
+            while (!stack.isEmpty()) {
+                int node = stack.popInt();
+                for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                    int target = adjacency.getTarget(edge);
+                    if (adjacency.getKind(edge) == EdgeKind.LINE && nodeSections[target] == IdIndex.ABSENT) {
+                        nodeSections[target] = nodeSections[start];
+                        stack.push(target);
+                    }
+                }
+            }
+        }
+        return count;
+    }
+
+    public ModelDefinition getDefinition() {
+        return definition;
+    }
+
+    /** Computes the findings that an engineer should review. */
+    public List<ModelWarning> findWarnings() {
+        return ModelLinter.findWarnings(this);
+    }
+
+    public Adjacency getAdjacency() {
+        return adjacency;
+    }
+
+    public IdIndex getStations() {
+        return stations;
+    }
+
+    public IdIndex getNodes() {
+        return nodes;
+    }
+
+    public IdIndex getPoints() {
+        return points;
+    }
+
+    public IdIndex getLoads() {
+        return loads;
+    }
+
+    public IdIndex getSources() {
+        return sources;
+    }
+
+    public IntList getStationNodes(int station) {
+        return stationNodes.getMembers(station);
+    }
+
+    /** Returns the first node of {@code station}. Its nodes end before {@code getFirstNode(station + 1)}. */
+    public int getFirstNode(int station) {
+        return stationNodes.getOffset(station);
+    }
+
+    /** Returns the switches and sensors that {@code station} reports. */
+    public IntList getStationPoints(int station) {
+        return stationPoints.getMembers(station);
+    }
+
+    public int getSwitchCount() {
+        return switchKinds.length;
+    }
+
+    /** Returns true for a switch and false for a voltage sensor. */
+    public boolean isSwitch(int point) {
+        return point < switchKinds.length;
+    }
+
+    public Switch getSwitch(int point) {
+        return definition.switches().get(point);
+    }
+
+    public SwitchKind getSwitchKind(int point) {
+        return switchKinds[point];
+    }
+
+    public int getPointStation(int point) {
+        return pointStations[point];
+    }
+
+    /** Returns the first terminal of a switch, or the node of a sensor. */
+    public int getNode1(int point) {
+        return terminals[2 * point];
+    }
+
+    /** Returns the second terminal, or {@link IdIndex#ABSENT} for an earthing switch or sensor. */
+    public int getNode2(int point) {
+        return terminals[2 * point + 1];
+    }
+
+    public Node getNode(int node) {
+        return sortedNodes.get(node);
+    }
+
+    public int getNodeStation(int node) {
+        return nodeStations[node];
+    }
+
+    public int getNodeSection(int node) {
+        return nodeSections[node];
+    }
+
+    /** Returns the one-terminal points at {@code node}: earthing switches and sensors. */
+    public IntList getShuntPoints(int node) {
+        return shuntPoints.getMembers(node);
+    }
+
+    public IntList getNodeLoads(int node) {
+        return nodeLoads.getMembers(node);
+    }
+
+    public IntList getNodeSources(int node) {
+        return nodeSources.getMembers(node);
+    }
+
+    public int getSectionCount() {
+        return sectionCount;
+    }
+
+    public IntList getSectionNodes(int section) {
+        return sectionNodes.getMembers(section);
+    }
+
+    /** Returns the external id of {@code section}: the id of its first node. */
+    public String getSectionId(int section) {
+        return nodes.getId(getSectionNodes(section).getInt(0));
+    }
+
+    /** Returns an operator's name for {@code section}, such as "line L-17" or "Bus 1 (132 kV) at Ashby". */
+    public String describeSection(int section) {
+        int node = getSectionNodes(section).getInt(0);
+        for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+            if (adjacency.getKind(edge) == EdgeKind.LINE) {
+                Branch line = definition.lines().get(adjacency.getElement(edge));
+                return "line " + IdIndex.getDisplayName(line.id(), line.name());
+            }
+        }
+        double nominalKv = getNode(node).nominalKv();
+        String voltage =
+                nominalKv == Math.rint(nominalKv) ? Long.toString((long) nominalKv) : Double.toString(nominalKv);
+        return nodes.getName(node) + " (" + voltage + " kV) at " + stations.getName(nodeStations[node]);
+    }
+
+    /** Returns an operator's name for {@code point}, such as "disconnector Q9 at Ashby". */
+    public String describePoint(int point) {
+        String type = !isSwitch(point)
+                ? "voltage sensor"
+                : switch (switchKinds[point]) {
+                    case BREAKER -> "breaker";
+                    case LOAD_BREAK_SWITCH -> "load-break switch";
+                    case DISCONNECTOR -> "disconnector";
+                    case EARTHING_SWITCH -> "earthing switch";
+                };
+        return type + " " + points.getName(point) + " at " + stations.getName(pointStations[point]);
+    }
+}

@@ -1,0 +1,139 @@
+package io.interlock.core.model;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.core.model.ModelDefinition.Load;
+import io.interlock.core.model.ModelDefinition.Node;
+import io.interlock.core.model.ModelDefinition.Source;
+import io.interlock.core.model.ModelDefinition.Station;
+import io.interlock.core.model.ModelDefinition.Switch;
+import io.interlock.core.model.ModelDefinition.VoltageSensor;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the errors that make a model definition unusable, and reports the first few together. */
+final class ModelValidator {
+    private static final int MAX_REPORTED_ERRORS = 20;
+    private static final int MAX_QUOTED_LENGTH = 120;
+
+    private final List<String> errors = new ArrayList<>();
+    private final Set<String> stationIds = new HashSet<>();
+    private final Set<String> nodeIds = new HashSet<>();
+    private final Set<String> pointIds = new HashSet<>();
+    private int errorCount;
+
+    private record Element(String type, String id) {}
+
+    private ModelValidator() {}
+
+    static void validateDefinition(ModelDefinition definition) {
+        if (definition.format() != ModelDefinition.FORMAT) {
+            throw new InvalidInputException(
+                    "model format " + definition.format() + " is not supported; expected " + ModelDefinition.FORMAT);
+        }
+        ModelValidator validator = new ModelValidator();
+        for (Station station : definition.stations()) {
+            validator.checkIdentity("station", station.id(), station.name(), validator.stationIds);
+        }
+        definition.nodes().forEach(validator::checkNode);
+        definition.switches().forEach(validator::checkSwitch);
+        validator.checkBranches("line", definition.lines());
+        validator.checkBranches("transformer", definition.transformers());
+        validator.checkAttachments(definition);
+        if (validator.errorCount > 0) {
+            int omittedCount = validator.errorCount - validator.errors.size();
+            throw new InvalidInputException("invalid model: " + String.join("; ", validator.errors)
+                    + (omittedCount > 0 ? "; and " + omittedCount + " more" : ""));
+        }
+    }
+
+    private void checkNode(Node node) {
+        Element element = checkIdentity("node", node.id(), node.name(), nodeIds);
+        checkReference(element, "station", node.station(), stationIds);
+        if (!Double.isFinite(node.nominalKv()) || node.nominalKv() <= 0) {
+            addError(element, "nominalKv must be a positive number, but is " + node.nominalKv());
+        }
+    }
+
+    private void checkSwitch(Switch device) {
+        Element element = checkIdentity("switch", device.id(), device.name(), pointIds);
+        checkReference(element, "station", device.station(), stationIds);
+        checkReference(element, "node1", device.node1(), nodeIds);
+        String node2 = device.node2();
+        if (device.kind() == SwitchKind.EARTHING_SWITCH) {
+            if (node2 != null) {
+                addError(element, "an EARTHING_SWITCH must not have node2");
+            }
+        } else if (node2 == null) {
+            addError(element, "a " + device.kind() + " requires node2");
+        } else if (node2.equals(device.node1())) {
+            addError(element, "node1 and node2 are both " + quoteText(node2));
+        } else {
+            checkReference(element, "node2", node2, nodeIds);
+        }
+    }
+
+    private void checkBranches(String type, List<Branch> branches) {
+        Set<String> ids = new HashSet<>();
+        for (Branch branch : branches) {
+            Element element = checkIdentity(type, branch.id(), branch.name(), ids);
+            branch.nodes().forEach(node -> checkReference(element, "node", node, nodeIds));
+            if (new HashSet<>(branch.nodes()).size() < 2) {
+                addError(element, "nodes must list at least 2 distinct nodes");
+            }
+        }
+    }
+
+    private void checkAttachments(ModelDefinition definition) {
+        Set<String> sourceIds = new HashSet<>();
+        for (Source source : definition.sources()) {
+            Element element = checkIdentity("source", source.id(), source.name(), sourceIds);
+            checkReference(element, "node", source.node(), nodeIds);
+            if (source.externalNetwork() != null && source.externalNetwork().isBlank()) {
+                // A blank name would declare unrelated sources synchronous.
+                addError(element, "externalNetwork is blank; name the network or omit the field");
+            }
+        }
+        Set<String> loadIds = new HashSet<>();
+        for (Load load : definition.loads()) {
+            checkReference(checkIdentity("load", load.id(), load.name(), loadIds), "node", load.node(), nodeIds);
+        }
+        for (VoltageSensor sensor : definition.voltageSensors()) {
+            Element element = checkIdentity("voltage sensor", sensor.id(), sensor.name(), pointIds);
+            checkReference(element, "node", sensor.node(), nodeIds);
+        }
+    }
+
+    private Element checkIdentity(String type, String id, @Nullable String name, Set<String> namespace) {
+        Element element = new Element(type, id);
+        if (id.isEmpty() || id.length() > IdIndex.MAX_TEXT_LENGTH) {
+            addError(element, "id must have 1 to " + IdIndex.MAX_TEXT_LENGTH + " characters");
+        }
+        if (name != null && name.length() > IdIndex.MAX_TEXT_LENGTH) {
+            addError(element, "name must have at most " + IdIndex.MAX_TEXT_LENGTH + " characters");
+        }
+        if (!namespace.add(id)) {
+            addError(element, "duplicate id");
+        }
+        return element;
+    }
+
+    private void checkReference(Element element, String field, String id, Set<String> namespace) {
+        if (!namespace.contains(id)) {
+            addError(element, field + " " + quoteText(id) + " is not defined");
+        }
+    }
+
+    private void addError(Element element, String cause) {
+        if (errorCount++ < MAX_REPORTED_ERRORS) {
+            errors.add(element.type() + " " + quoteText(element.id()) + ": " + cause);
+        }
+    }
+
+    private static String quoteText(String text) {
+        return "'" + (text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text) + "'";
+    }
+}

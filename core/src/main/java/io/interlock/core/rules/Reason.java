@@ -1,0 +1,57 @@
+package io.interlock.core.rules;
+
+import io.interlock.core.topology.Certainty;
+import io.interlock.core.topology.Reading;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One cause of a refusal.
+ *
+ * @param path the equipment from the commanded device to the source, load or earth that causes the violation
+ * @param unknownDevices the points whose unknown readings matter to the violation
+ * @param conflict the other permit, for PERMIT_CONFLICT and DEVICE_RESERVED or if the violation needs its movement
+ * @param loads the ids of all loads that the violation concerns, in model order
+ * @param dependsOnUnknown whether a value of the unknown readings could remove the violation; if so, no override applies
+ */
+public record Reason(
+        ReasonCode code,
+        RuleMode mode,
+        Certainty certainty,
+        String message,
+        List<PathElement> path,
+        List<UnknownDevice> unknownDevices,
+        @Nullable Conflict conflict,
+        List<String> loads,
+        boolean dependsOnUnknown) {
+
+    /** Returns a locked, certain reason without topological detail. */
+    public static Reason of(ReasonCode code, String message) {
+        return new Reason(
+                code, RuleMode.LOCKED, Certainty.CERTAIN, message, List.of(), List.of(), null, List.of(), false);
+    }
+
+    /** The list of the model, or of the tags, that holds a {@link PathElement}. */
+    public enum ElementType {
+        SWITCH,
+        LINE,
+        TRANSFORMER,
+        SOURCE,
+        LOAD,
+        SENSOR,
+        PORTABLE_EARTH
+    }
+
+    /** A piece of equipment on a path. For a line, {@code station} is the station at which the path leaves it. */
+    public record PathElement(ElementType type, String id, String station) {}
+
+    /** A switch or sensor with an unknown reading. {@code ageMs} is null if its station has never reported. */
+    public record UnknownDevice(
+            String device,
+            String station,
+            Reading cause,
+            @Nullable Long ageMs) {}
+
+    /** Another user's outstanding permit. */
+    public record Conflict(String permitId, String holder, String device) {}
+}

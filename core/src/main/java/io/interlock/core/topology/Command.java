@@ -1,0 +1,10 @@
+package io.interlock.core.topology;
+
+import io.interlock.core.model.Action;
+
+/** A switching command on the switch with point index {@code device}. */
+public record Command(int device, Action action, boolean synchronize) {
+    public boolean isClose() {
+        return action == Action.CLOSE;
+    }
+}

@@ -1,0 +1,10 @@
+package io.interlock.core.topology;
+
+import java.util.List;
+
+/**
+ * What a command would change on the display.
+ *
+ * @param loadsLost the ids of the loads that would lose certain supply, or their last possible supply
+ */
+public record Preview(List<ColorChange> colorChanges, List<String> loadsLost) {}

@@ -1,0 +1,26 @@
+package io.interlock.core.topology;
+
+/** The effective reading of a point: a known value, or the cause for which it is unknown. */
+public enum Reading {
+    OPEN,
+    CLOSED,
+    DEAD,
+    LIVE,
+    /** A fresh report that the contact is in travel. */
+    INTERMEDIATE,
+    FAULTY,
+    BAD_QUALITY,
+    NEVER_REPORTED,
+    /** The station's watermark is older than the freshness limit. */
+    STALE,
+    UNREACHABLE;
+
+    public boolean isUnknown() {
+        return ordinal() > LIVE.ordinal();
+    }
+
+    /** Returns true for a closed switch or a live sensor. */
+    public boolean isActive() {
+        return this == CLOSED || this == LIVE;
+    }
+}

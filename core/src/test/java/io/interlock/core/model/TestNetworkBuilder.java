@@ -1,0 +1,125 @@
+package io.interlock.core.model;
+
+import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.core.model.ModelDefinition.Load;
+import io.interlock.core.model.ModelDefinition.Node;
+import io.interlock.core.model.ModelDefinition.Source;
+import io.interlock.core.model.ModelDefinition.Station;
+import io.interlock.core.model.ModelDefinition.Switch;
+import io.interlock.core.model.ModelDefinition.VoltageSensor;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Builds small models for tests. A node is created in the current station when an element first names it. The current
+ * station is "A" until {@link #selectStation} is called.
+ */
+public final class TestNetworkBuilder {
+    private static final double NOMINAL_KV = 132;
+
+    private final Map<String, Station> stations = new LinkedHashMap<>();
+    private final Map<String, Node> nodes = new LinkedHashMap<>();
+    private final List<Switch> switches = new ArrayList<>();
+    private final List<Branch> lines = new ArrayList<>();
+    private final List<Branch> transformers = new ArrayList<>();
+    private final List<Source> sources = new ArrayList<>();
+    private final List<Load> loads = new ArrayList<>();
+    private final List<VoltageSensor> sensors = new ArrayList<>();
+    private String currentStation = "A";
+
+    public TestNetworkBuilder selectStation(String id) {
+        return selectStation(id, null);
+    }
+
+    /** Makes {@code id} the current station, and creates it on first use. */
+    public TestNetworkBuilder selectStation(String id, String name) {
+        stations.putIfAbsent(id, new Station(id, name));
+        currentStation = id;
+        return this;
+    }
+
+    public TestNetworkBuilder addNodes(String... ids) {
+        Stream.of(ids).forEach(this::registerNode);
+        return this;
+    }
+
+    public TestNetworkBuilder addBreaker(String id, String node1, String node2, Position position) {
+        return addSwitch(id, SwitchKind.BREAKER, node1, node2, position, false);
+    }
+
+    public TestNetworkBuilder addSynchroCheckBreaker(String id, String node1, String node2, Position position) {
+        return addSwitch(id, SwitchKind.BREAKER, node1, node2, position, true);
+    }
+
+    public TestNetworkBuilder addLoadBreakSwitch(String id, String node1, String node2, Position position) {
+        return addSwitch(id, SwitchKind.LOAD_BREAK_SWITCH, node1, node2, position, false);
+    }
+
+    public TestNetworkBuilder addDisconnector(String id, String node1, String node2, Position position) {
+        return addSwitch(id, SwitchKind.DISCONNECTOR, node1, node2, position, false);
+    }
+
+    public TestNetworkBuilder addEarthingSwitch(String id, String node, Position position) {
+        return addSwitch(id, SwitchKind.EARTHING_SWITCH, node, null, position, false);
+    }
+
+    public TestNetworkBuilder addLine(String id, String... ends) {
+        lines.add(new Branch(id, null, List.of(ends)));
+        return addNodes(ends);
+    }
+
+    public TestNetworkBuilder addTransformer(String id, String... ends) {
+        transformers.add(new Branch(id, null, List.of(ends)));
+        return addNodes(ends);
+    }
+
+    public TestNetworkBuilder addSource(String id, String node) {
+        return addSource(id, node, null);
+    }
+
+    public TestNetworkBuilder addSource(String id, String node, String externalNetwork) {
+        sources.add(new Source(id, null, node, externalNetwork));
+        return addNodes(node);
+    }
+
+    public TestNetworkBuilder addLoad(String id, String node) {
+        loads.add(new Load(id, null, node));
+        return addNodes(node);
+    }
+
+    public TestNetworkBuilder addSensor(String id, String node) {
+        sensors.add(new VoltageSensor(id, null, node));
+        return addNodes(node);
+    }
+
+    public ModelDefinition buildDefinition() {
+        return new ModelDefinition(
+                ModelDefinition.FORMAT,
+                List.copyOf(stations.values()),
+                List.copyOf(nodes.values()),
+                List.copyOf(switches),
+                List.copyOf(lines),
+                List.copyOf(transformers),
+                List.copyOf(sources),
+                List.copyOf(loads),
+                List.copyOf(sensors));
+    }
+
+    public GridModel buildModel() {
+        return GridModel.compile(buildDefinition());
+    }
+
+    private TestNetworkBuilder addSwitch(
+            String id, SwitchKind kind, String node1, String node2, Position position, boolean synchroCheck) {
+        switches.add(new Switch(id, null, currentStation, kind, node1, node2, position, synchroCheck));
+        return node2 == null ? addNodes(node1) : addNodes(node1, node2);
+    }
+
+    private void registerNode(String id) {
+        selectStation(currentStation);
+        nodes.putIfAbsent(id, new Node(id, null, currentStation, NOMINAL_KV));
+    }
+}
