@@ -1,0 +1,152 @@
+package io.interlock.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NettyNetworkTest {
+    private static final Identity GATEWAY = new Identity(Identity.Role.GATEWAY, "g1");
+    private static final Identity STATION = new Identity(Identity.Role.STATION, "Saint-Étienne / 1+2");
+    private static final Framing FRAMING = Framing.ofLengthPrefix(1 << 16);
+
+    private final CertificateAuthority authority = CertificateAuthority.generate();
+    private final NettyEventLoop loop = new NettyEventLoop("test");
+    private final RecordingHandler server = new RecordingHandler();
+    private final RecordingHandler client = new RecordingHandler();
+
+    @TempDir
+    Path directory;
+
+    private String address;
+    private Cancellable listener;
+
+    @BeforeEach
+    void startListener() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0)) {
+            address = "127.0.0.1:" + socket.getLocalPort();
+        }
+        listener = createNetwork(authority, GATEWAY).listen(loop, address, FRAMING, () -> server);
+    }
+
+    @AfterEach
+    void stopListener() {
+        listener.cancel();
+        loop.close();
+    }
+
+    @Test
+    void authenticatesBothEndsAndDeliversFramesInOrder() throws Exception {
+        connectStation(FRAMING);
+        loop.execute(() -> {
+            client.connection.send("first".getBytes(UTF_8));
+            client.connection.send("second".getBytes(UTF_8));
+            client.connection.close("done");
+        });
+        assertThat(server.takeEvent()).isEqualTo("frame first");
+        assertThat(server.takeEvent()).isEqualTo("frame second");
+        assertThat(server.takeEvent()).startsWith("close");
+        assertThat(client.takeEvent()).isEqualTo("close done");
+    }
+
+    @Test
+    void rejectsClientCertificateOfAnotherAuthority() throws Exception {
+        createNetwork(CertificateAuthority.generate(), STATION).connect(loop, address, GATEWAY, FRAMING, client);
+        // In TLS 1.3 the client finishes its handshake before the server checks its certificate.
+        String event = client.takeEvent();
+        assertThat(event.startsWith("open") ? client.takeEvent() : event).startsWith("close");
+        assertThat(server.events).isEmpty();
+    }
+
+    @Test
+    void rejectsServerWithAnotherIdentity() throws Exception {
+        createNetwork(authority, STATION)
+                .connect(loop, address, new Identity(Identity.Role.GATEWAY, "g2"), FRAMING, client);
+        assertThat(client.takeEvent()).isEqualTo("close the peer is gateway g1, expected gateway g2");
+    }
+
+    @Test
+    void closesConnectionOnOversizedFrame() throws Exception {
+        connectStation(Framing.ofLengthPrefix(1 << 20));
+        loop.execute(() -> client.connection.send(new byte[70_000]));
+        assertThat(server.takeEvent()).isEqualTo("close frame of 70000 bytes exceeds the limit of 65536 bytes");
+    }
+
+    @Test
+    void closesConnectionWhenSendQueueExceedsLimit() throws Exception {
+        connectStation(FRAMING);
+        loop.execute(() -> {
+            for (int count = 0; count < 100; count++) {
+                client.connection.send(new byte[60_000]);
+            }
+        });
+        assertThat(client.takeEvent()).startsWith("close send queue exceeds the limit");
+    }
+
+    @Test
+    void reconnectsAfterRefusedAttempt() throws Exception {
+        listener.cancel();
+        Reconnector.start(createNetwork(authority, STATION), loop, address, GATEWAY, FRAMING, 10_000_000, client);
+        assertThat(client.takeEvent()).startsWith("close cannot connect to " + address);
+        listener = createNetwork(authority, GATEWAY).listen(loop, address, FRAMING, () -> server);
+        assertThat(server.takeEvent()).isEqualTo("open " + STATION);
+    }
+
+    @Test
+    void reportsAddressInUse() {
+        assertThatThrownBy(() -> NettyNetwork.createPlain().listen(loop, address, FRAMING, () -> server))
+                .hasMessageStartingWith("cannot listen on " + address);
+    }
+
+    private void connectStation(Framing framing) throws Exception {
+        createNetwork(authority, STATION).connect(loop, address, GATEWAY, framing, client);
+        assertThat(client.takeEvent()).isEqualTo("open " + GATEWAY);
+        assertThat(server.takeEvent()).isEqualTo("open " + STATION);
+    }
+
+    private Network createNetwork(CertificateAuthority issuer, Identity identity) throws IOException {
+        TlsFiles files = TlsFiles.locate(directory, identity);
+        CertificateAuthority.Credentials credentials = issuer.issueCertificate(identity, List.of());
+        Files.writeString(files.caCertificate(), authority.getCredentials().certificatePem());
+        Files.writeString(files.certificate(), credentials.certificatePem());
+        Files.writeString(files.privateKey(), credentials.privateKeyPem());
+        return NettyNetwork.createWithTls(files);
+    }
+
+    private static final class RecordingHandler implements ConnectionHandler {
+        final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+        Connection connection;
+
+        String takeEvent() throws InterruptedException {
+            return events.poll(60, TimeUnit.SECONDS);
+        }
+
+        @Override
+        public void onOpen(Connection openedConnection) {
+            connection = openedConnection;
+            events.add("open " + connection.getPeer());
+        }
+
+        @Override
+        public void onFrame(byte[] payload) {
+            events.add("frame " + new String(payload, UTF_8));
+        }
+
+        @Override
+        public void onClose(String reason) {
+            events.add("close " + reason);
+        }
+    }
+}
