@@ -1,0 +1,49 @@
+package io.interlock.core.api;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.RuleMode;
+import org.jspecify.annotations.Nullable;
+
+/** A change that needs two administrators. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = AdminAction.SetRuleMode.class, name = "setRuleMode"),
+    @JsonSubTypes.Type(value = AdminAction.CreateUser.class, name = "createUser"),
+    @JsonSubTypes.Type(value = AdminAction.UpdateUser.class, name = "updateUser"),
+    @JsonSubTypes.Type(value = AdminAction.IssueToken.class, name = "issueToken"),
+    @JsonSubTypes.Type(value = AdminAction.SuspendSensor.class, name = "suspendSensor"),
+    @JsonSubTypes.Type(value = AdminAction.ResumeSensor.class, name = "resumeSensor"),
+    @JsonSubTypes.Type(value = AdminAction.RemoveTagOwner.class, name = "removeTagOwner"),
+    @JsonSubTypes.Type(value = AdminAction.ActivateModel.class, name = "activateModel")
+})
+public sealed interface AdminAction {
+    /** Sets the mode of a rule for one device, one station or, with neither, the grid. A null mode removes the setting. */
+    record SetRuleMode(
+            ReasonCode rule,
+            @Nullable RuleMode mode,
+            @Nullable String station,
+            @Nullable String device) implements AdminAction {}
+
+    /** Creates an account without a token. */
+    record CreateUser(User user) implements AdminAction {}
+
+    /** Replaces the roles, area and disabled flag of an account. */
+    record UpdateUser(User user) implements AdminAction {}
+
+    /** Issues a token of two shares (see {@link Tokens}); {@code tokenShareHash} is the hash of the first. */
+    record IssueToken(String user, String label, String tokenShareHash) implements AdminAction {}
+
+    /** Takes a failed voltage sensor out of service for {@code durationSeconds} from the approval. */
+    record SuspendSensor(String sensor, long durationSeconds) implements AdminAction {}
+
+    /** Returns a sensor to service early. */
+    record ResumeSensor(String sensor) implements AdminAction {}
+
+    /** Removes an unavailable owner from a tag. */
+    record RemoveTagOwner(String tagId, String owner) implements AdminAction {}
+
+    /** Activates the model of a {@link Request.ProposeModel}, provided that {@code replacedModelHash} is still active. */
+    record ActivateModel(String modelHash, String replacedModelHash) implements AdminAction {}
+}

@@ -1,0 +1,32 @@
+package io.interlock.core.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One administrator's proposal, which takes effect when a second approves it.
+ *
+ * @param decidedBy the administrator who approved or rejected it
+ */
+public record AdminChange(
+        String id,
+        State state,
+        AdminAction action,
+        String justification,
+        String proposedBy,
+        @Nullable String decidedBy,
+        long expiresAtLogTimeMs)
+        implements Resource {
+    public static final long LIFETIME_MS = 3_600_000;
+
+    /** A stage in the life cycle of a proposal. */
+    public enum State {
+        PROPOSED,
+        APPLIED,
+        REJECTED,
+        EXPIRED
+    }
+
+    public AdminChange withState(State newState, @Nullable String administrator) {
+        return new AdminChange(id, newState, action, justification, proposedBy, administrator, expiresAtLogTimeMs);
+    }
+}

@@ -1,0 +1,35 @@
+package io.interlock.core.api;
+
+import io.interlock.core.InvalidInputException;
+
+/** Carries a {@link Rejection}. */
+public final class RejectedException extends InvalidInputException {
+    private static final long serialVersionUID = 1L;
+
+    private final Rejection.Kind kind;
+
+    public RejectedException(Rejection.Kind kind, String message) {
+        super(message);
+        this.kind = kind;
+    }
+
+    public static RejectedException createInvalid(String message) {
+        return new RejectedException(Rejection.Kind.INVALID, message);
+    }
+
+    public static RejectedException createForbidden(String message) {
+        return new RejectedException(Rejection.Kind.FORBIDDEN, message);
+    }
+
+    public static RejectedException createNotFound(String elementType, String id) {
+        return new RejectedException(Rejection.Kind.NOT_FOUND, "There is no " + elementType + " '" + id + "'");
+    }
+
+    public static RejectedException createConflict(String message) {
+        return new RejectedException(Rejection.Kind.CONFLICT, message);
+    }
+
+    public Rejection getRejection() {
+        return new Rejection(kind, String.valueOf(getMessage()));
+    }
+}

@@ -1,0 +1,107 @@
+package io.interlock.core.api;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import io.interlock.core.model.Action;
+import org.jspecify.annotations.Nullable;
+
+/** A user's request to change replicated state. */
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Request.Command.class, name = "command"),
+    @JsonSubTypes.Type(value = Request.Dispatch.class, name = "dispatch"),
+    @JsonSubTypes.Type(value = Request.CancelPermit.class, name = "cancelPermit"),
+    @JsonSubTypes.Type(value = Request.ReleasePermit.class, name = "releasePermit"),
+    @JsonSubTypes.Type(value = Request.RequestOverride.class, name = "requestOverride"),
+    @JsonSubTypes.Type(value = Request.ApproveOverride.class, name = "approveOverride"),
+    @JsonSubTypes.Type(value = Request.AddTag.class, name = "addTag"),
+    @JsonSubTypes.Type(value = Request.JoinTag.class, name = "joinTag"),
+    @JsonSubTypes.Type(value = Request.RemoveTag.class, name = "removeTag"),
+    @JsonSubTypes.Type(value = Request.ProposeChange.class, name = "proposeChange"),
+    @JsonSubTypes.Type(value = Request.ProposeModel.class, name = "proposeModel"),
+    @JsonSubTypes.Type(value = Request.ApproveChange.class, name = "approveChange"),
+    @JsonSubTypes.Type(value = Request.RejectChange.class, name = "rejectChange"),
+    @JsonSubTypes.Type(value = Request.IssueOwnToken.class, name = "issueOwnToken"),
+    @JsonSubTypes.Type(value = Request.RevokeToken.class, name = "revokeToken"),
+    @JsonSubTypes.Type(value = Request.NoOperation.class, name = "noOperation")
+})
+public sealed interface Request {
+    /** Returns the idempotency key. Only commands and dispatches require one. */
+    @Nullable
+    String requestId();
+
+    /** Requests a permit, and with {@code dispatch} uses it in the same log entry. Yields a {@link Decision}. */
+    record Command(
+            String requestId,
+            String device,
+            Action action,
+            boolean synchronize,
+            @Nullable String overrideId,
+            boolean dispatch)
+            implements Request {}
+
+    /** Uses a permit. Yields a {@link Decision}. */
+    record Dispatch(String requestId, String permitId) implements Request {}
+
+    /** Cancels an ISSUED permit. Yields the {@link Permit}. */
+    record CancelPermit(@Nullable String requestId, String permitId) implements Request {}
+
+    /**
+     * Signs the release of an IN_DOUBT permit. The second distinct user's request releases it. Yields the {@link Permit}.
+     *
+     * @param driveDisabled the user's attestation that the device's drive is disabled; must be true
+     */
+    record ReleasePermit(@Nullable String requestId, String permitId, String justification, boolean driveDisabled)
+            implements Request {}
+
+    /** Requests an override of a refused decision. Yields a {@link RuleOverride}. */
+    record RequestOverride(@Nullable String requestId, String decisionId, String justification) implements Request {}
+
+    /** Approves another user's override. Yields the {@link RuleOverride}. */
+    record ApproveOverride(@Nullable String requestId, String overrideId) implements Request {}
+
+    /**
+     * Adds a tag. DO_NOT_OPERATE names a {@code device}; the other kinds name a section by either a {@code node} or a
+     * {@code line}. Yields a {@link Tag}.
+     */
+    record AddTag(
+            @Nullable String requestId,
+            TagKind kind,
+            @Nullable String device,
+            @Nullable String node,
+            @Nullable String line,
+            String note)
+            implements Request {}
+
+    /** Adds the user to the owners of a tag. Yields the {@link Tag}. */
+    record JoinTag(@Nullable String requestId, String tagId) implements Request {}
+
+    /** Removes the user from the owners of a tag, and the tag with its last owner. Yields the {@link Tag}. */
+    record RemoveTag(@Nullable String requestId, String tagId) implements Request {}
+
+    /** Proposes any two-administrator change except a model. Yields an {@link AdminChange}. */
+    record ProposeChange(@Nullable String requestId, AdminAction action, String justification) implements Request {}
+
+    /** Proposes to activate {@code model}. Yields an {@link AdminChange}. */
+    record ProposeModel(@Nullable String requestId, EncodedModel model, String justification) implements Request {}
+
+    /**
+     * Approves and applies another administrator's proposal. Yields the {@link AdminChange}.
+     *
+     * @param tokenShareHash for {@link AdminAction.IssueToken}, the hash of the token's second share; otherwise ignored
+     */
+    record ApproveChange(
+            @Nullable String requestId,
+            String changeId,
+            @Nullable String tokenShareHash) implements Request {}
+
+    /** Rejects or withdraws a proposal. Yields the {@link AdminChange}. */
+    record RejectChange(@Nullable String requestId, String changeId) implements Request {}
+
+    /** Adds a token of the requesting user. Yields a {@link Token}. */
+    record IssueOwnToken(@Nullable String requestId, String label, String tokenHash) implements Request {}
+
+    /** Revokes a token of the requesting user or, for an administrator, of any user. Yields the {@link Token}. */
+    record RevokeToken(@Nullable String requestId, String tokenId) implements Request {}
+
+    /** Commits an entry without effect, which measures the lower bound of latency. Yields an {@link Acknowledgement}. */
+    record NoOperation(@Nullable String requestId) implements Request {}
+}

@@ -1,0 +1,17 @@
+package io.interlock.core.api;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+
+/** The reply to a request, or the subject of an event. Its JSON has a type name only inside an enclosing record. */
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Decision.class, name = "decision"),
+    @JsonSubTypes.Type(value = Permit.class, name = "permit"),
+    @JsonSubTypes.Type(value = RuleOverride.class, name = "override"),
+    @JsonSubTypes.Type(value = Tag.class, name = "tag"),
+    @JsonSubTypes.Type(value = AdminChange.class, name = "adminChange"),
+    @JsonSubTypes.Type(value = Token.class, name = "token"),
+    @JsonSubTypes.Type(value = StationLink.class, name = "link"),
+    @JsonSubTypes.Type(value = Acknowledgement.class, name = "acknowledgement")
+})
+public sealed interface Resource
+        permits Decision, Permit, RuleOverride, Tag, AdminChange, Token, StationLink, Acknowledgement {}

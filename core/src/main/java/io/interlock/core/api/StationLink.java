@@ -1,0 +1,25 @@
+package io.interlock.core.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The freshness of one station's readings.
+ *
+ * @param ageMs the log time since the readings were last proven true, or null without such a proof
+ * @param gateways the gateways that have a link to the station
+ * @param pendingDevices the devices that the station is moving without an outstanding permit, as after a restore
+ */
+public record StationLink(
+        String station, Status status, @Nullable Long ageMs, List<String> gateways, List<String> pendingDevices)
+        implements Resource {
+    public static final long MAX_AGE_MS = 2_000;
+
+    /** Readings count only while the station is {@link #FRESH}. */
+    public enum Status {
+        FRESH,
+        STALE,
+        UNREACHABLE,
+        NEVER_REPORTED
+    }
+}

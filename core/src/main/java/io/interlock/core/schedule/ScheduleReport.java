@@ -1,0 +1,18 @@
+package io.interlock.core.schedule;
+
+import io.interlock.core.api.Outcome;
+import io.interlock.core.rules.Reason;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of checking a schedule cumulatively.
+ *
+ * @param firstUnsafeStep the number, counted from 1, of the first refused step; null if the schedule is safe
+ * @param steps the results up to and including that step
+ */
+public record ScheduleReport(
+        long networkVersion, boolean safe, @Nullable Integer firstUnsafeStep, List<StepResult> steps) {
+    /** The verdict on one step after all earlier ones. */
+    public record StepResult(int number, ScheduleStep step, String station, Outcome outcome, List<Reason> reasons) {}
+}

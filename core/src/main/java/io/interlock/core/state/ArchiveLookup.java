@@ -1,0 +1,15 @@
+package io.interlock.core.state;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Permit;
+import org.jspecify.annotations.Nullable;
+
+/** Finds facts that have left memory. On the leader it must also cover the entries that are not yet committed. */
+public interface ArchiveLookup {
+    @Nullable
+    Decision findDecision(String decisionId);
+
+    /** Returns the last value of a permit that is no longer outstanding, or null. */
+    @Nullable
+    Permit findEndedPermit(String permitId);
+}

@@ -1,0 +1,30 @@
+package io.interlock.core.state;
+
+import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.Event;
+import io.interlock.core.api.Receipt;
+import io.interlock.core.telemetry.FieldCommand;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What applying one log entry changed. Act on it only once the entry is committed.
+ *
+ * @param applied false if the entry had the wrong term or predecessor and was ignored
+ * @param receipt the request and its reply, if the entry answers one
+ * @param events each decision, and each new value of a permit, override, tag, proposal, token or station link
+ * @param fieldCommands the commands to deliver
+ * @param topologyChanged whether a displayed position or color may have changed
+ * @param proposedModel a model to pass to {@code ModelCache.prepareModel} in the background
+ * @param modelChanged whether the entry activated a model
+ */
+public record Effects(
+        boolean applied,
+        @Nullable Receipt receipt,
+        List<Event> events,
+        List<FieldCommand> fieldCommands,
+        boolean topologyChanged,
+        @Nullable EncodedModel proposedModel,
+        boolean modelChanged) {
+    static final Effects IGNORED = new Effects(false, null, List.of(), List.of(), false, null, false);
+}

@@ -1,0 +1,4 @@
+package io.interlock.core.state;
+
+/** The complete replicated state as an immutable value. */
+public record StateSnapshot(long version) {}

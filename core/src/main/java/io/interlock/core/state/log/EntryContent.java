@@ -1,0 +1,54 @@
+package io.interlock.core.state.log;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.Receipt;
+import io.interlock.core.api.User;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.core.telemetry.StationReport;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome that a log entry records. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = EntryContent.NewTerm.class, name = "newTerm"),
+    @JsonSubTypes.Type(value = EntryContent.Tick.class, name = "tick"),
+    @JsonSubTypes.Type(value = EntryContent.Bootstrap.class, name = "bootstrap"),
+    @JsonSubTypes.Type(value = EntryContent.Restore.class, name = "restore"),
+    @JsonSubTypes.Type(value = EntryContent.Telemetry.class, name = "telemetry"),
+    @JsonSubTypes.Type(value = EntryContent.Answer.class, name = "answer")
+})
+public sealed interface EntryContent {
+    /**
+     * The first entry of a leader.
+     *
+     * @param hasJumped whether the leader had no bound on the previous log time, so that any real time may have passed
+     */
+    record NewTerm(boolean hasJumped) implements EntryContent {}
+
+    /** Advances log time only. */
+    record Tick() implements EntryContent {}
+
+    /** The initial configuration of a new cluster. */
+    record Bootstrap(long incarnation, EncodedModel model, RuleModes rules, List<Account> accounts)
+            implements EntryContent {}
+
+    /** An initial user with the hashes of the user's tokens. */
+    record Account(User user, List<String> tokenHashes) {}
+
+    /** Starts a greater {@code incarnation}, and records that entries after the predecessor may have been lost. */
+    record Restore(long incarnation, String description) implements EntryContent {}
+
+    /** The part of a gateway's batch that is new and valid. */
+    record Telemetry(String gateway, List<StationReport> reports, List<String> linksUp, List<String> linksDown)
+            implements EntryContent {}
+
+    /**
+     * An answered request.
+     *
+     * @param permit the permit that a decision issued, dispatched or voided
+     */
+    record Answer(Receipt receipt, @Nullable PermitRecord permit) implements EntryContent {}
+}

@@ -1,0 +1,2 @@
+/** The stored form of log entries. */
+package io.interlock.core.state.log;
