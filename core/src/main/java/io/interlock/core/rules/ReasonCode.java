@@ -26,7 +26,9 @@ public enum ReasonCode {
     PERMIT_EXPIRED,
     PERMIT_USED,
     PERMIT_CANCELLED,
-    SECTION_CHANGED;
+    SECTION_CHANGED,
+    /** The station has never reported its clock, so a command cannot carry a deadline. */
+    UNDELIVERABLE;
 
     /** The codes that have a configurable mode. */
     public static final List<ReasonCode> RULES =

@@ -13,7 +13,11 @@ public enum Reading {
     NEVER_REPORTED,
     /** The station's watermark is older than the freshness limit. */
     STALE,
-    UNREACHABLE;
+    UNREACHABLE,
+    /** A change that an interrogation has not confirmed yet. */
+    UNCONFIRMED,
+    /** The station is executing a command that has no outstanding permit, as after a restore. */
+    COMMAND_PENDING;
 
     public boolean isUnknown() {
         return ordinal() > LIVE.ordinal();
