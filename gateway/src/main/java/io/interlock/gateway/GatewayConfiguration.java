@@ -1,8 +1,12 @@
 package io.interlock.gateway;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.transport.Addresses;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record GatewayConfiguration(
         String id,
-        String tlsDirectory,
+        Path tlsDirectory,
         String stationAddress,
         Map<String, String> replicas,
         @Nullable String metricsAddress,
@@ -24,11 +28,28 @@ public record GatewayConfiguration(
         if (replicas.isEmpty()) {
             throw new InvalidInputException("replicas must name at least one replica");
         }
+        checkAddress("stationAddress", stationAddress);
+        replicas.forEach((replicaId, address) -> checkAddress("replicas." + replicaId, address));
+        if (metricsAddress != null) {
+            checkAddress("metricsAddress", metricsAddress);
+        }
+    }
+
+    private static void checkAddress(String field, String address) {
+        try {
+            Addresses.parse(address);
+        } catch (IllegalArgumentException exception) {
+            throw new InvalidInputException(field + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    Tuning getTuning() {
+        return tuning == null ? new Tuning(null, null, null, null, null) : tuning;
     }
 
     /** Returns a configuration with default tuning, no metrics endpoint and no IEC 104 stations. */
     public static GatewayConfiguration of(
-            String id, String tlsDirectory, String stationAddress, Map<String, String> replicas) {
+            String id, Path tlsDirectory, String stationAddress, Map<String, String> replicas) {
         return new GatewayConfiguration(id, tlsDirectory, stationAddress, replicas, null, null, null);
     }
 
@@ -37,7 +58,7 @@ public record GatewayConfiguration(
      *
      * @param pointList the CSV file with the addresses of their points
      */
-    public record Iec104(String pointList, List<Iec104Station> stations) {}
+    public record Iec104(Path pointList, List<Iec104Station> stations) {}
 
     /**
      * One IEC 60870-5-104 station.
@@ -66,5 +87,40 @@ public record GatewayConfiguration(
             @Nullable Integer batchIntervalMs,
             @Nullable Integer probeIntervalMs,
             @Nullable Integer interrogationIntervalMs,
-            @Nullable Integer maxStationUpdatesPerSecond) {}
+            @Nullable Integer maxStationUpdatesPerSecond) {
+        public Tuning {
+            checkRange("eventLoopCount", eventLoopCount, 1, 256);
+            checkRange("batchIntervalMs", batchIntervalMs, 1, 250);
+            checkRange("probeIntervalMs", probeIntervalMs, 20, 1000);
+            checkRange("interrogationIntervalMs", interrogationIntervalMs, 100, 1000);
+            checkRange("maxStationUpdatesPerSecond", maxStationUpdatesPerSecond, 1000, Integer.MAX_VALUE);
+        }
+
+        private static void checkRange(String field, @Nullable Integer value, int minimum, int maximum) {
+            if (value != null && (value < minimum || value > maximum)) {
+                throw new InvalidInputException(field + " is " + value + ", expected " + minimum + " to " + maximum);
+            }
+        }
+
+        int getEventLoopCount() {
+            return Objects.requireNonNullElse(
+                    eventLoopCount, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
+        }
+
+        long getBatchIntervalNs() {
+            return TimeUnit.MILLISECONDS.toNanos(Objects.requireNonNullElse(batchIntervalMs, 5));
+        }
+
+        long getProbeIntervalNs() {
+            return TimeUnit.MILLISECONDS.toNanos(Objects.requireNonNullElse(probeIntervalMs, 200));
+        }
+
+        long getInterrogationIntervalNs() {
+            return TimeUnit.MILLISECONDS.toNanos(Objects.requireNonNullElse(interrogationIntervalMs, 500));
+        }
+
+        int getMaxStationUpdatesPerSecond() {
+            return Objects.requireNonNullElse(maxStationUpdatesPerSecond, 300_000);
+        }
+    }
 }

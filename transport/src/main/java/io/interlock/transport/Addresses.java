@@ -22,7 +22,7 @@ public final class Addresses {
 
     /** Blocks for the name lookup. The result stays unresolved if the lookup fails. */
     @SuppressWarnings("AddressSelection") // A peer is one host; redundancy comes from several peers.
-    static InetSocketAddress resolve(InetSocketAddress address) {
+    public static InetSocketAddress resolve(InetSocketAddress address) {
         return new InetSocketAddress(address.getHostString(), address.getPort());
     }
 }

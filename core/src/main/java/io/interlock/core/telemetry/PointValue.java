@@ -8,5 +8,7 @@ public enum PointValue {
     FAULTY,
     BAD_QUALITY,
     LIVE,
-    DEAD
+    DEAD,
+    /** An event contradicts the last interrogation of a switch or sensor, and the next one has yet to settle it. */
+    UNCONFIRMED
 }

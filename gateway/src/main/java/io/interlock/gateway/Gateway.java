@@ -1,0 +1,87 @@
+package io.interlock.gateway;
+
+import io.interlock.gateway.driver.DriverContext;
+import io.interlock.gateway.driver.StationDriver;
+import io.interlock.gateway.metrics.GatewayMetrics;
+import io.interlock.gateway.stationlink.StationLinkDriver;
+import io.interlock.gateway.stream.StationSession;
+import io.interlock.gateway.stream.StreamQueue;
+import io.interlock.gateway.uplink.Uplink;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.EventLoop;
+import io.interlock.transport.Network;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * Reduces station telemetry to changes and watermarks for the replicas, and delivers their commands. It stores
+ * nothing, and has no thread or socket of its own, so it also runs in deterministic simulation.
+ */
+public final class Gateway implements AutoCloseable {
+    private final List<Cancellable> components = new ArrayList<>();
+    private final Set<StationSession> openSessions = Collections.synchronizedSet(new LinkedHashSet<>());
+
+    /**
+     * What a gateway runs on.
+     *
+     * @param network authenticates with the gateway's certificate
+     * @param plainNetwork reaches the IEC 104 stations that have no TLS
+     * @param random must not repeat its values after a restart
+     */
+    public record Environment(
+            EventLoop uplinkLoop,
+            List<EventLoop> stationLoops,
+            Network network,
+            Network plainNetwork,
+            RandomGenerator random,
+            MeterRegistry registry) {}
+
+    public Gateway(GatewayConfiguration configuration, Environment environment) {
+        GatewayConfiguration.Tuning tuning = configuration.getTuning();
+        GatewayMetrics metrics = GatewayMetrics.register(environment.registry());
+        StreamQueue queue = new StreamQueue();
+        EventLoop uplinkLoop = environment.uplinkLoop();
+        Uplink uplink = new Uplink(uplinkLoop, queue, metrics);
+        DriverContext context = new DriverContext(
+                environment.stationLoops(),
+                uplink::getCluster,
+                queue,
+                metrics,
+                tuning.getMaxStationUpdatesPerSecond(),
+                openSessions);
+        for (StationDriver driver : createDrivers(configuration, environment)) {
+            components.add(driver.start(context));
+        }
+        uplinkLoop.execute(
+                () -> uplink.start(environment.network(), configuration.replicas(), tuning.getBatchIntervalNs()));
+        components.add(() -> uplinkLoop.execute(uplink::stop));
+    }
+
+    /** Starts a gateway on a single event loop and network. */
+    public static Gateway start(
+            GatewayConfiguration configuration, EventLoop loop, Network network, RandomGenerator random) {
+        return new Gateway(
+                configuration,
+                new Environment(loop, List.of(loop), network, network, random, new SimpleMeterRegistry()));
+    }
+
+    private static List<StationDriver> createDrivers(GatewayConfiguration configuration, Environment environment) {
+        GatewayConfiguration.Tuning tuning = configuration.getTuning();
+        List<StationDriver> drivers = new ArrayList<>();
+        drivers.add(new StationLinkDriver(
+                environment.network(), configuration.stationAddress(), tuning.getProbeIntervalNs()));
+        return drivers;
+    }
+
+    @Override
+    public void close() {
+        components.forEach(Cancellable::cancel);
+        List.copyOf(openSessions).forEach(session -> session.close("the gateway is stopping"));
+    }
+}

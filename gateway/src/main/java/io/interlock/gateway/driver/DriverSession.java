@@ -1,0 +1,186 @@
+package io.interlock.gateway.driver;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.gateway.stream.PointImage;
+import io.interlock.gateway.stream.StationSession;
+import io.interlock.gateway.stream.StationStream;
+import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.Connection;
+import io.interlock.transport.ConnectionHandler;
+import io.interlock.transport.EventLoop;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The part of a station connection that all protocols share: its life cycle, its stream, the rate limit and error
+ * reporting. The abstract methods run on the session's event loop while the connection is open. An {@link
+ * InvalidInputException} from them closes this connection only.
+ */
+public abstract class DriverSession implements ConnectionHandler, StationSession {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DriverSession.class);
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+    private static final int MAX_MESSAGE_LENGTH = 500;
+
+    /** The rate limit counts updates. A frame costs this many more, and so do its bytes. */
+    private static final long TOKENS_PER_FRAME = 10;
+
+    private static final int BYTES_PER_TOKEN = 32;
+    private static final int TOKENS_PER_DECLARED_POINT = 10;
+
+    protected final DriverContext context;
+    protected final EventLoop loop;
+    private final long timerIntervalNs;
+    private final ReadThrottle throttle;
+    private @Nullable Connection connection;
+    private @Nullable StationStream stream;
+    private Cancellable timer = () -> {};
+    private long frameTokenCount;
+
+    protected DriverSession(DriverContext context, EventLoop loop, long timerIntervalNs) {
+        this.context = context;
+        this.loop = loop;
+        this.timerIntervalNs = timerIntervalNs;
+        this.throttle = new ReadThrottle(loop, context.maxStationUpdatesPerSecond());
+    }
+
+    protected abstract String getStation();
+
+    protected abstract void handleOpen(Connection openedConnection, long nowNs);
+
+    protected abstract void handleFrame(byte[] payload, long nowNs);
+
+    protected abstract void handleTimer(long nowNs);
+
+    protected abstract void handleCommand(FieldCommand command, long nowNs);
+
+    /** Tells the station about an error, if the protocol has a message for that. */
+    protected void sendError(String message, boolean isFatal) {}
+
+    @Override
+    public final void onOpen(Connection openedConnection) {
+        connection = openedConnection;
+        context.openSessions().add(this);
+        timer = loop.schedulePeriodically(
+                timerIntervalNs, () -> runIfOpen(() -> handleTimer(loop.getMonotonicTimeNs())));
+        runIfOpen(() -> handleOpen(openedConnection, loop.getMonotonicTimeNs()));
+    }
+
+    @Override
+    public final void onFrame(byte[] payload) {
+        long nowNs = loop.getMonotonicTimeNs();
+        frameTokenCount = TOKENS_PER_FRAME + payload.length / BYTES_PER_TOKEN;
+        runIfOpen(() -> handleFrame(payload, nowNs));
+        if (connection != null && throttle.consumeTokens(connection, frameTokenCount, nowNs)) {
+            context.metrics().throttledReads().increment();
+        }
+    }
+
+    @Override
+    public final void onClose(String reason) {
+        if (connection != null) {
+            LOGGER.info("The link to station {} closed: {}", sanitizeText(getStation()), sanitizeText(reason));
+            releaseResources();
+        }
+    }
+
+    @Override
+    public final void deliverCommand(FieldCommand command) {
+        loop.execute(() -> runIfOpen(() -> handleCommand(command, loop.getMonotonicTimeNs())));
+    }
+
+    @Override
+    public final void reportProblem(String message) {
+        loop.execute(() -> runIfOpen(() -> reportError(message, false)));
+    }
+
+    @Override
+    public final void close(String reason) {
+        loop.execute(() -> runIfOpen(() -> {
+            sendError(reason, true);
+            closeConnection(reason);
+        }));
+    }
+
+    protected final void sendFrame(byte[] payload) {
+        if (connection != null) {
+            connection.send(payload);
+        }
+    }
+
+    /** Counts the point updates of the current frame toward the metrics and the rate limit. */
+    protected final void countUpdates(int updateCount) {
+        frameTokenCount += updateCount;
+        context.metrics().updates().increment(updateCount);
+    }
+
+    protected final @Nullable StationStream getStream() {
+        return stream;
+    }
+
+    /** Replaces the session's stream with one that starts from {@code image}, after event {@code sequence}. */
+    protected final StationStream startStream(StationStream.Header header, long sequence, PointImage image) {
+        StationPoints catalogEntry = context.cluster().get().stations().get(header.station());
+        if (catalogEntry == null) {
+            throw new InvalidInputException("station '" + header.station() + "' is not in the model");
+        }
+        endStream();
+        frameTokenCount += (long) TOKENS_PER_DECLARED_POINT * image.getPointCount();
+        stream = new StationStream(header, sequence, image, this, context.queue());
+        stream.applyCatalog(catalogEntry);
+        return stream;
+    }
+
+    private void endStream() {
+        if (stream != null) {
+            stream.endStream();
+            stream = null;
+        }
+    }
+
+    private void runIfOpen(Runnable action) {
+        if (connection == null) {
+            return;
+        }
+        try {
+            action.run();
+        } catch (InvalidInputException exception) {
+            String message = String.valueOf(exception.getMessage());
+            reportError(message, true);
+            closeConnection(sanitizeText(message));
+        }
+    }
+
+    private void reportError(String message, boolean isFatal) {
+        context.metrics().stationErrors().increment();
+        LOGGER.warn(
+                "Station {}: {}{}",
+                sanitizeText(getStation()),
+                sanitizeText(message),
+                isFatal ? "; closing the link" : "");
+        sendError(sanitizeText(message), isFatal);
+    }
+
+    private void closeConnection(String reason) {
+        if (connection != null) {
+            connection.close(reason);
+            releaseResources();
+        }
+    }
+
+    private void releaseResources() {
+        connection = null;
+        timer.cancel();
+        endStream();
+        context.openSessions().remove(this);
+    }
+
+    /** Makes text that may come from a station safe for one line of the log. */
+    private static String sanitizeText(String text) {
+        String shortened = text.length() <= MAX_MESSAGE_LENGTH ? text : text.substring(0, MAX_MESSAGE_LENGTH) + "...";
+        return CONTROL_CHARACTER.matcher(shortened).replaceAll("?");
+    }
+}

@@ -1,0 +1,20 @@
+package io.interlock.gateway.stationlink;
+
+import io.interlock.gateway.driver.DriverContext;
+import io.interlock.gateway.driver.StationDriver;
+import io.interlock.protocol.station.StationProtocol;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.Framing;
+import io.interlock.transport.Network;
+
+/** Accepts the Protobuf station link at {@code address}. */
+public record StationLinkDriver(Network network, String address, long probeIntervalNs) implements StationDriver {
+    @Override
+    public Cancellable start(DriverContext context) {
+        return network.listen(
+                context.loops(),
+                address,
+                Framing.ofLengthPrefix(StationProtocol.MAX_FRAME_BYTES),
+                loop -> new StationLinkSession(context, loop, probeIntervalNs));
+    }
+}

@@ -1,0 +1,162 @@
+package io.interlock.gateway.stationlink;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.telemetry.StationReport.CommandReport;
+import io.interlock.gateway.driver.DriverContext;
+import io.interlock.gateway.driver.DriverSession;
+import io.interlock.gateway.stream.ClusterView;
+import io.interlock.gateway.stream.StationStream;
+import io.interlock.protocol.station.CommandState;
+import io.interlock.protocol.station.CommandUpdate;
+import io.interlock.protocol.station.GatewayMessage;
+import io.interlock.protocol.station.LinkError;
+import io.interlock.protocol.station.PointUpdates;
+import io.interlock.protocol.station.Probe;
+import io.interlock.protocol.station.ProbeEcho;
+import io.interlock.protocol.station.Snapshot;
+import io.interlock.protocol.station.StationMessage;
+import io.interlock.protocol.station.StationProtocol;
+import io.interlock.protocol.station.Subscribe;
+import io.interlock.transport.Connection;
+import io.interlock.transport.EventLoop;
+import io.interlock.transport.Identity;
+import java.util.concurrent.TimeUnit;
+
+/** The gateway's end of one station link, as {@code station_link.proto} specifies it. */
+final class StationLinkSession extends DriverSession {
+    private static final long IDLE_TIMEOUT_SECONDS = 60;
+
+    private final ProbeWindow probes = new ProbeWindow();
+    private String station = "";
+    private boolean isSubscribed;
+    private boolean isUnknownStationReported;
+    private long subscribedIncarnation;
+    private long lastFrameNs;
+
+    StationLinkSession(DriverContext context, EventLoop loop, long probeIntervalNs) {
+        super(context, loop, probeIntervalNs);
+    }
+
+    @Override
+    protected String getStation() {
+        return station;
+    }
+
+    @Override
+    protected void handleOpen(Connection connection, long nowNs) {
+        Identity peer = connection.getPeer();
+        if (peer == null || peer.role() != Identity.Role.STATION) {
+            throw new InvalidInputException("the certificate names " + peer + ", expected a station");
+        }
+        station = peer.id();
+        handleTimer(nowNs);
+    }
+
+    @Override
+    protected void handleTimer(long nowNs) {
+        ClusterView cluster = context.cluster().get();
+        if (!cluster.stations().containsKey(station)) {
+            // The link stays open, because a model update may add the station.
+            if (cluster.hasCatalog() && !isUnknownStationReported) {
+                isUnknownStationReported = true;
+                reportProblem("station '" + station + "' is not in the model");
+            }
+            return;
+        }
+        if (!isSubscribed || subscribedIncarnation != cluster.incarnation()) {
+            isSubscribed = true;
+            subscribedIncarnation = cluster.incarnation();
+            lastFrameNs = nowNs;
+            sendMessage(GatewayMessage.newBuilder()
+                    .setSubscribe(Subscribe.newBuilder()
+                            .setProtocolVersion(StationProtocol.VERSION)
+                            .setIncarnation(subscribedIncarnation)));
+        }
+        if (nowNs - lastFrameNs > TimeUnit.SECONDS.toNanos(IDLE_TIMEOUT_SECONDS)) {
+            throw new InvalidInputException("no frame arrived for " + IDLE_TIMEOUT_SECONDS + " s");
+        }
+        sendProbe(nowNs);
+    }
+
+    @Override
+    protected void handleFrame(byte[] payload, long nowNs) {
+        lastFrameNs = nowNs;
+        StationMessage message = StationMessages.parseMessage(payload);
+        switch (message.getBodyCase()) {
+            case SNAPSHOT -> applySnapshot(message.getSnapshot(), nowNs);
+            case UPDATES -> applyUpdates(requireStream("updates"), message.getUpdates());
+            case ECHO -> applyEcho(requireStream("echo"), message.getEcho());
+            case COMMAND_UPDATE -> applyCommandUpdate(requireStream("command_update"), message.getCommandUpdate());
+            case BODY_NOT_SET -> throw new InvalidInputException("a StationMessage has no known body");
+        }
+    }
+
+    @Override
+    protected void handleCommand(FieldCommand command, long nowNs) {
+        sendMessage(GatewayMessage.newBuilder().setCommand(StationMessages.toCommand(command)));
+    }
+
+    @Override
+    protected void sendError(String message, boolean isFatal) {
+        sendMessage(GatewayMessage.newBuilder()
+                .setError(LinkError.newBuilder().setMessage(message).setIsFatal(isFatal)));
+    }
+
+    private void applySnapshot(Snapshot snapshot, long nowNs) {
+        if (!isSubscribed) {
+            throw new InvalidInputException("snapshot arrived before subscribe");
+        }
+        StationStream stream = startStream(
+                new StationStream.Header(station, snapshot.getEpoch(), snapshot.getIncarnation(), false),
+                snapshot.getSequence(),
+                StationMessages.createImage(snapshot));
+        for (CommandUpdate update : snapshot.getCommandsList()) {
+            stream.restoreCommandStatus(StationMessages.toReport(update), update.getDevice(), isPending(update));
+        }
+        // The stream is reported from its first watermark on.
+        sendProbe(nowNs);
+    }
+
+    private void applyUpdates(StationStream stream, PointUpdates updates) {
+        StationMessages.checkSequence("updates.first_sequence", updates.getFirstSequence(), stream.getSequence() + 1);
+        StationMessages.checkUpdates(updates, stream.getImage());
+        for (int offset = 0; offset < updates.getValuesCount(); offset++) {
+            stream.appendUpdate(updates.getPointIndices(offset), updates.getValues(offset));
+        }
+        countUpdates(updates.getValuesCount());
+    }
+
+    private void applyEcho(StationStream stream, ProbeEcho echo) {
+        StationMessages.checkSequence("echo.sequence", echo.getSequence(), stream.getSequence());
+        probes.acceptEcho(echo.getProbeId())
+                .ifPresent(sendTimeNs -> stream.advanceWatermark(sendTimeNs, echo.getStationClockMs()));
+    }
+
+    private static void applyCommandUpdate(StationStream stream, CommandUpdate update) {
+        StationMessages.checkSequence("command_update.sequence", update.getSequence(), stream.getSequence() + 1);
+        CommandReport report = StationMessages.toReport(update);
+        stream.appendCommandStatus(
+                report.permitId(), update.getDevice(), report.status(), isPending(update), report.detail());
+    }
+
+    private static boolean isPending(CommandUpdate update) {
+        return update.getState() == CommandState.COMMAND_STATE_ACCEPTED;
+    }
+
+    private StationStream requireStream(String field) {
+        StationStream stream = getStream();
+        if (stream == null) {
+            throw new InvalidInputException(field + " arrived before the first snapshot");
+        }
+        return stream;
+    }
+
+    private void sendProbe(long nowNs) {
+        sendMessage(GatewayMessage.newBuilder().setProbe(Probe.newBuilder().setId(probes.addProbe(nowNs))));
+    }
+
+    private void sendMessage(GatewayMessage.Builder message) {
+        sendFrame(message.build().toByteArray());
+    }
+}

@@ -1,0 +1,13 @@
+package io.interlock.gateway.stream;
+
+import io.interlock.core.telemetry.FieldCommand;
+
+/** One connection to a station, in any protocol, as the uplink sees it. The methods are thread-safe and asynchronous. */
+public interface StationSession {
+    void deliverCommand(FieldCommand command);
+
+    /** Records a problem that does not end the session, and tells the station if the protocol can. */
+    void reportProblem(String message);
+
+    void close(String reason);
+}

@@ -1,0 +1,226 @@
+package io.interlock.gateway.stream;
+
+import io.interlock.core.telemetry.CommandStatus;
+import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.telemetry.StationReport.CommandReport;
+import io.interlock.core.telemetry.StationReport.PointChange;
+import io.interlock.core.telemetry.StationReport.Snapshot;
+import io.interlock.core.telemetry.StationReport.Watermark;
+import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One gap-free run of a station's events, reduced to the changes that affect decisions. A driver appends on its event
+ * loop and the uplink drains on another, so the methods are synchronized.
+ *
+ * <p>Every change is kept in order, so a change and a change back are both reported. When too many wait, they are
+ * replaced by a snapshot, and the resulting gap in the sequence ranges tells the replicas that anything may have changed.
+ * Nothing is reported before the first watermark, by which replicas order the snapshots of different epochs.
+ */
+public final class StationStream {
+    private static final int MIN_EVENT_CAPACITY = 512;
+    private static final int MAX_NAMED_POINTS = 5;
+
+    private final Header header;
+    private final PointImage image;
+    private final StationSession session;
+    private final StreamQueue queue;
+    private final CommandTable commands = new CommandTable();
+    private final List<PointChange> unsentChanges = new ArrayList<>();
+    private final List<CommandReport> unsentCommands = new ArrayList<>();
+    private List<String> reportedPendingDevices = List.of();
+    private @Nullable StationPoints catalogEntry;
+    private long sequence;
+    private long sentSequence;
+    private long freshAtNs;
+    private long stationClockMs;
+    private boolean hasWatermark;
+    private boolean isWatermarkUnsent;
+    private boolean isSnapshotRequested;
+    private boolean hasGap = true;
+    private boolean isQueuedAsUrgent;
+    private boolean isActivated;
+    private boolean isEnded;
+
+    /**
+     * The constant properties of a stream.
+     *
+     * @param isPrivate true if this gateway, and not the station, assigns the epoch and the sequence numbers
+     */
+    public record Header(String station, long epoch, long incarnation, boolean isPrivate) {}
+
+    /** Creates a stream whose {@code image} is the state after event {@code sequence}. */
+    public StationStream(Header header, long sequence, PointImage image, StationSession session, StreamQueue queue) {
+        this.header = header;
+        this.sequence = sequence;
+        this.image = image;
+        this.session = session;
+        this.queue = queue;
+    }
+
+    public Header getHeader() {
+        return header;
+    }
+
+    public PointImage getImage() {
+        return image;
+    }
+
+    public StationSession getSession() {
+        return session;
+    }
+
+    public synchronized long getSequence() {
+        return sequence;
+    }
+
+    /** Appends the event that sets point {@code index} to a {@link RawValue}. */
+    public synchronized void appendUpdate(int index, int rawValue) {
+        sequence++;
+        if (image.setRawValue(index, rawValue) && reserveCapacity()) {
+            unsentChanges.add(new PointChange(sequence, image.getId(index), image.getValue(index)));
+        }
+    }
+
+    /** Appends the event that sets the status of a command. */
+    public synchronized void appendCommandStatus(
+            String permitId, String device, CommandStatus status, boolean isPending, String detail) {
+        CommandReport report = new CommandReport(sequence + 1, permitId, status, detail);
+        commands.putStatus(report, device, isPending);
+        sequence++;
+        if (reserveCapacity()) {
+            unsentCommands.add(report);
+        }
+        // Only a snapshot can tell the replicas that a device is no longer pending.
+        isSnapshotRequested |= !isPending && reportedPendingDevices.contains(device);
+    }
+
+    /** Records the status of a command from before the start of this stream. */
+    public synchronized void restoreCommandStatus(CommandReport report, String device, boolean isPending) {
+        commands.putStatus(report, device, isPending);
+    }
+
+    /** Returns true if two raw values of point {@code index} mean the same to decisions. */
+    public synchronized boolean isEquivalent(int index, int rawValue, int otherRawValue) {
+        return image.classifyValue(index, rawValue) == image.classifyValue(index, otherRawValue);
+    }
+
+    /** Records that the stream holds every change that occurred before {@code freshAtNs} on the gateway's clock. */
+    public synchronized void advanceWatermark(long freshAtNs, long stationClockMs) {
+        this.freshAtNs = freshAtNs;
+        this.stationClockMs = stationClockMs;
+        hasWatermark = true;
+        resendWatermark();
+    }
+
+    public synchronized void resendWatermark() {
+        isWatermarkUnsent = true;
+        enqueueStream(hasGap);
+    }
+
+    public synchronized void requestSnapshot() {
+        isSnapshotRequested = true;
+        enqueueStream(true);
+    }
+
+    /**
+     * Sets the station's points and thresholds. If they differ from the previous ones, returns true and replaces the
+     * unsent changes by a snapshot.
+     */
+    public synchronized boolean applyCatalog(StationPoints newEntry) {
+        boolean isChanged = !newEntry.equals(catalogEntry);
+        catalogEntry = newEntry;
+        if (isChanged) {
+            List<String> ignoredIds = image.applyCatalog(newEntry);
+            if (!ignoredIds.isEmpty()) {
+                session.reportProblem("ignoring " + ignoredIds.size() + " point(s) that the model does not give this"
+                        + " station with that kind, starting with "
+                        + ignoredIds.subList(0, Math.min(ignoredIds.size(), MAX_NAMED_POINTS)));
+            }
+            discardUnsentEvents();
+            enqueueStream(true);
+        }
+        return isChanged;
+    }
+
+    /** Ends the stream. If the uplink has seen it, the remaining changes and the loss of the link are reported. */
+    public synchronized void endStream() {
+        if (isActivated) {
+            enqueueStream(true);
+        } else {
+            queue.removeStream(this);
+        }
+        isEnded = true;
+    }
+
+    /** Returns true on the first call, by which the uplink takes charge of the stream, unless the stream has ended. */
+    public synchronized boolean tryActivate() {
+        boolean isFirstCall = !isActivated && !isEnded;
+        isActivated |= isFirstCall;
+        return isFirstCall;
+    }
+
+    /** Adds everything unsent to {@code reports}, and returns false if the stream has ended. */
+    public synchronized boolean drainReports(LogClock clock, List<StationReport> reports) {
+        boolean needsSnapshot = hasGap || isSnapshotRequested;
+        Watermark watermark = isWatermarkUnsent || needsSnapshot
+                ? new Watermark(clock.getTerm(), clock.toLogTimeMs(freshAtNs), stationClockMs)
+                : null;
+        if (!hasGap) {
+            reports.add(new StationReport(
+                    header.station(),
+                    header.epoch(),
+                    sentSequence,
+                    sequence,
+                    null,
+                    List.copyOf(unsentChanges),
+                    List.copyOf(unsentCommands),
+                    needsSnapshot ? null : watermark));
+        }
+        if (needsSnapshot) {
+            reportedPendingDevices = commands.getPendingDevices();
+            Snapshot snapshot = new Snapshot(image.getReadings(), header.incarnation(), reportedPendingDevices);
+            reports.add(new StationReport(
+                    header.station(),
+                    header.epoch(),
+                    sequence,
+                    sequence,
+                    snapshot,
+                    List.of(),
+                    commands.getReports(),
+                    watermark));
+        }
+        unsentChanges.clear();
+        unsentCommands.clear();
+        sentSequence = sequence;
+        hasGap = false;
+        isSnapshotRequested = false;
+        isWatermarkUnsent = false;
+        isQueuedAsUrgent = false;
+        return !isEnded;
+    }
+
+    /** Returns true if one more event can be buffered, and false if the next snapshot stands for it. */
+    private boolean reserveCapacity() {
+        enqueueStream(true);
+        if (unsentChanges.size() + unsentCommands.size() >= Math.max(MIN_EVENT_CAPACITY, image.getPointCount())) {
+            discardUnsentEvents();
+        }
+        return !hasGap;
+    }
+
+    private void discardUnsentEvents() {
+        unsentChanges.clear();
+        unsentCommands.clear();
+        hasGap = true;
+    }
+
+    private void enqueueStream(boolean isUrgent) {
+        if (hasWatermark && !isEnded && !isQueuedAsUrgent) {
+            isQueuedAsUrgent = isUrgent;
+            queue.addStream(this, isUrgent);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.interlock.gateway.uplink;
+
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.telemetry.StationReport;
+import io.interlock.gateway.metrics.GatewayMetrics;
+import io.interlock.gateway.stream.ClusterView;
+import io.interlock.gateway.stream.LogClock;
+import io.interlock.gateway.stream.StationStream;
+import io.interlock.gateway.stream.StreamQueue;
+import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
+import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The one stream of each station that this gateway reports, and the link changes that are still to be reported. */
+final class ActiveStreams {
+    private final StreamQueue queue;
+    private final GatewayMetrics metrics;
+    private final Map<String, StationStream> streamsByStation = new LinkedHashMap<>();
+    private final Map<String, LinkState> changedLinks = new LinkedHashMap<>();
+
+    ActiveStreams(StreamQueue queue, GatewayMetrics metrics) {
+        this.queue = queue;
+        this.metrics = metrics;
+    }
+
+    boolean hasUrgentReports() {
+        return queue.hasUrgentStream();
+    }
+
+    /** Drains queued streams until the reports reach {@code maxItems}. */
+    List<StationReport> drainReports(ClusterView cluster, LogClock clock, int maxItems) {
+        List<StationReport> reports = new ArrayList<>();
+        int itemCount = 0;
+        while (itemCount < maxItems) {
+            StationStream stream = queue.pollStream();
+            if (stream == null) {
+                break;
+            }
+            if (stream.tryActivate()) {
+                activateStream(stream, cluster);
+            }
+            if (!stream.equals(streamsByStation.get(stream.getHeader().station()))) {
+                continue;
+            }
+            int firstIndex = reports.size();
+            if (!stream.drainReports(clock, reports)) {
+                setLinkState(stream, false);
+            }
+            for (StationReport report : reports.subList(firstIndex, reports.size())) {
+                itemCount += BatchWindow.countItems(report);
+                metrics.changes().increment(report.changes().size());
+                metrics.snapshots().increment(report.snapshot() == null ? 0 : 1);
+            }
+        }
+        return reports;
+    }
+
+    List<LinkState> drainChangedLinks() {
+        List<LinkState> links = List.copyOf(changedLinks.values());
+        changedLinks.clear();
+        return links;
+    }
+
+    /** Marks every link and watermark as unsent, for a leader that has not received them. */
+    void resendLinksAndWatermarks() {
+        for (StationStream stream : List.copyOf(streamsByStation.values())) {
+            setLinkState(stream, true);
+            stream.resendWatermark();
+        }
+    }
+
+    /** Applies a new catalog, and returns the stations whose earlier reports it invalidates. */
+    Set<String> applyCatalog(ClusterView cluster) {
+        Set<String> changedStations = new HashSet<>();
+        for (StationStream stream : List.copyOf(streamsByStation.values())) {
+            if (applyCatalogEntry(stream, cluster)) {
+                changedStations.add(stream.getHeader().station());
+            }
+        }
+        return changedStations;
+    }
+
+    void requestSnapshot(String station) {
+        StationStream stream = streamsByStation.get(station);
+        if (stream != null) {
+            stream.requestSnapshot();
+        }
+    }
+
+    /** Passes {@code command} to the station's session. Without a link it is dropped; the leader sends it again. */
+    void deliverCommand(FieldCommand command) {
+        StationStream stream = streamsByStation.get(command.station());
+        if (stream != null) {
+            metrics.commands().increment();
+            stream.getSession().deliverCommand(command);
+        }
+    }
+
+    private void activateStream(StationStream stream, ClusterView cluster) {
+        StationStream previous = streamsByStation.get(stream.getHeader().station());
+        if (previous != null && !previous.getSession().equals(stream.getSession())) {
+            previous.getSession().close("a newer connection of this station replaces this one");
+        }
+        setLinkState(stream, true);
+        applyCatalogEntry(stream, cluster);
+    }
+
+    private boolean applyCatalogEntry(StationStream stream, ClusterView cluster) {
+        StationPoints entry = cluster.stations().get(stream.getHeader().station());
+        if (entry != null) {
+            return stream.applyCatalog(entry);
+        }
+        setLinkState(stream, false);
+        stream.getSession().close("the station is no longer in the model");
+        return true;
+    }
+
+    private void setLinkState(StationStream stream, boolean isUp) {
+        String station = stream.getHeader().station();
+        if (isUp) {
+            streamsByStation.put(station, stream);
+        } else {
+            streamsByStation.remove(station);
+        }
+        changedLinks.put(
+                station, new LinkState(station, isUp, stream.getHeader().isPrivate()));
+        metrics.linkedStations().set(streamsByStation.size());
+    }
+}

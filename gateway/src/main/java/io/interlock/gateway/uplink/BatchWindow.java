@@ -1,0 +1,88 @@
+package io.interlock.gateway.uplink;
+
+import io.interlock.core.telemetry.StationReport;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The batches that were sent and are not yet committed. While the window is full, changes wait in their streams, so a
+ * slow or absent leader costs the gateway a bounded amount of memory.
+ */
+final class BatchWindow {
+    private static final int MAX_BATCHES = 64;
+
+    /** Also bounds the work that one gateway can queue ahead of a command on the leader. */
+    private static final int MAX_ITEMS = 32_768;
+
+    private final Deque<SentBatch> batches = new ArrayDeque<>();
+    private long lastBatchId;
+    private int itemCount;
+
+    private record SentBatch(long batchId, List<StationReport> reports, int itemCount) {}
+
+    /** Returns a measure of the size of {@code report} and of the work to apply it. */
+    static int countItems(StationReport report) {
+        StationReport.Snapshot snapshot = report.snapshot();
+        return 1
+                + report.changes().size()
+                + report.commands().size()
+                + (snapshot == null ? 0 : snapshot.readings().size());
+    }
+
+    static int countItems(List<StationReport> reports) {
+        return reports.stream().mapToInt(BatchWindow::countItems).sum();
+    }
+
+    boolean isFull() {
+        return batches.size() >= MAX_BATCHES || itemCount >= MAX_ITEMS;
+    }
+
+    int getBatchCount() {
+        return batches.size();
+    }
+
+    /** Adds a batch and returns its id. */
+    long addBatch(List<StationReport> reports) {
+        int batchItemCount = countItems(reports);
+        batches.add(new SentBatch(++lastBatchId, reports, batchItemCount));
+        itemCount += batchItemCount;
+        return lastBatchId;
+    }
+
+    void removeCommitted(long batchId) {
+        while (!batches.isEmpty() && batches.getFirst().batchId() <= batchId) {
+            itemCount -= batches.removeFirst().itemCount();
+        }
+    }
+
+    /**
+     * Empties the window, and returns the reports of the stations that pass {@code isStationValid}, batch by batch.
+     * Watermarks are removed, because they hold only in the term for which they were computed.
+     */
+    List<List<StationReport>> drainForResend(Predicate<String> isStationValid) {
+        List<List<StationReport>> uncommitted = batches.stream()
+                .map(batch -> batch.reports().stream()
+                        .filter(report -> isStationValid.test(report.station()))
+                        .map(BatchWindow::removeWatermark)
+                        .toList())
+                .filter(reports -> !reports.isEmpty())
+                .toList();
+        batches.clear();
+        itemCount = 0;
+        return uncommitted;
+    }
+
+    private static StationReport removeWatermark(StationReport report) {
+        return new StationReport(
+                report.station(),
+                report.epoch(),
+                report.fromSequence(),
+                report.toSequence(),
+                report.snapshot(),
+                report.changes(),
+                report.commands(),
+                null);
+    }
+}

@@ -1,0 +1,81 @@
+package io.interlock.gateway.uplink;
+
+import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.Connection;
+import io.interlock.transport.ConnectionHandler;
+import io.interlock.transport.EventLoop;
+import io.interlock.transport.Framing;
+import io.interlock.transport.Identity;
+import io.interlock.transport.Network;
+import io.interlock.transport.Reconnector;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connection to one replica. It is open before the replica becomes the leader, so a failover needs no handshake. */
+final class ReplicaConnection implements ConnectionHandler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaConnection.class);
+    private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final String id;
+    private final Uplink uplink;
+    private @Nullable Connection connection;
+    private boolean isFailureLogged;
+
+    ReplicaConnection(String id, Uplink uplink) {
+        this.id = id;
+        this.uplink = uplink;
+    }
+
+    String getId() {
+        return id;
+    }
+
+    Cancellable startDialing(EventLoop loop, Network network, String address) {
+        return Reconnector.start(
+                network,
+                loop,
+                address,
+                new Identity(Identity.Role.REPLICA, id),
+                Framing.ofLengthPrefix(ReplicaToGateway.MAX_FRAME_BYTES),
+                RETRY_DELAY_NS,
+                this);
+    }
+
+    void sendMessage(GatewayToReplica message) {
+        if (connection != null) {
+            connection.send(BinaryCodec.encode(message));
+        }
+    }
+
+    void close(String reason) {
+        if (connection != null) {
+            connection.close(reason);
+        }
+    }
+
+    @Override
+    public void onOpen(Connection openedConnection) {
+        connection = openedConnection;
+        isFailureLogged = false;
+    }
+
+    @Override
+    public void onFrame(byte[] payload) {
+        uplink.onMessage(this, BinaryCodec.decode(payload, ReplicaToGateway.class));
+    }
+
+    @Override
+    public void onClose(String reason) {
+        if (connection == null && !isFailureLogged) {
+            LOGGER.warn("Replica {} is unreachable, retrying: {}", id, reason);
+            isFailureLogged = true;
+        }
+        connection = null;
+        uplink.onDisconnect(this, reason);
+    }
+}

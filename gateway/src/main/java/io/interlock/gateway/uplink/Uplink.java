@@ -1,0 +1,225 @@
+package io.interlock.gateway.uplink;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.core.telemetry.StationReport;
+import io.interlock.gateway.metrics.GatewayMetrics;
+import io.interlock.gateway.stream.ClusterView;
+import io.interlock.gateway.stream.LogClock;
+import io.interlock.gateway.stream.StreamQueue;
+import io.interlock.protocol.gateway.GatewayToReplica.CatalogRequest;
+import io.interlock.protocol.gateway.GatewayToReplica.KeepAlive;
+import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
+import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.protocol.gateway.ReplicaToGateway.BatchCommitted;
+import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
+import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
+import io.interlock.protocol.gateway.ReplicaToGateway.LeaderHeartbeat;
+import io.interlock.protocol.gateway.ReplicaToGateway.SnapshotRequest;
+import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.EventLoop;
+import io.interlock.transport.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The gateway's side toward the replicas: it follows the leader, sends it batches until they commit, and takes commands. */
+public final class Uplink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Uplink.class);
+    private static final int MAX_BATCH_ITEMS = 4096;
+
+    /** Watermarks alone wait this long for a batch, because every batch costs the replicas a log entry. */
+    private static final long WATERMARK_BATCH_INTERVAL_NS = MILLISECONDS.toNanos(25);
+
+    private static final long KEEP_ALIVE_INTERVAL_NS = MILLISECONDS.toNanos(500);
+
+    /** Without a commit for this long, the connections are replaced: TCP's retransmission backoff can outlast a fault. */
+    private static final long PROGRESS_TIMEOUT_NS = SECONDS.toNanos(3);
+
+    /** The catalog of a large model is built on demand and takes several megabytes. */
+    private static final long CATALOG_TIMEOUT_NS = SECONDS.toNanos(30);
+
+    private final EventLoop loop;
+    private final GatewayMetrics metrics;
+    private final ActiveStreams streams;
+    private final BatchWindow window = new BatchWindow();
+    private final List<ReplicaConnection> replicas = new ArrayList<>();
+    private final List<Cancellable> tasks = new ArrayList<>();
+    private volatile ClusterView cluster = ClusterView.INITIAL;
+    private @Nullable Leader leader;
+    private long lastFlushNs;
+    private long lastProgressNs;
+
+    private static final class Leader {
+        final ReplicaConnection connection;
+        final LogClock clock;
+        LeaderHeartbeat heartbeat;
+        boolean isAwaitingCatalog;
+
+        Leader(ReplicaConnection connection, LeaderHeartbeat heartbeat, long nowNs) {
+            this.connection = connection;
+            this.heartbeat = heartbeat;
+            this.clock = new LogClock(heartbeat.term(), heartbeat.logTimeMs(), nowNs);
+        }
+
+        boolean isSupersededBy(LeaderHeartbeat other) {
+            return other.incarnation() == heartbeat.incarnation()
+                    ? other.term() > heartbeat.term()
+                    : other.incarnation() > heartbeat.incarnation();
+        }
+    }
+
+    public Uplink(EventLoop loop, StreamQueue queue, GatewayMetrics metrics) {
+        this.loop = loop;
+        this.metrics = metrics;
+        this.streams = new ActiveStreams(queue, metrics);
+    }
+
+    /** Dials the replicas. Call it on the event loop. */
+    public void start(Network network, Map<String, String> addressesByReplica, long batchIntervalNs) {
+        new TreeMap<>(addressesByReplica).forEach((replicaId, address) -> {
+            ReplicaConnection replica = new ReplicaConnection(replicaId, this);
+            replicas.add(replica);
+            tasks.add(replica.startDialing(loop, network, address));
+        });
+        lastProgressNs = loop.getMonotonicTimeNs();
+        tasks.add(loop.schedulePeriodically(batchIntervalNs, this::flushIfDue));
+        tasks.add(loop.schedulePeriodically(KEEP_ALIVE_INTERVAL_NS, this::checkConnections));
+    }
+
+    /** Closes all connections. Call it on the event loop. */
+    public void stop() {
+        tasks.forEach(Cancellable::cancel);
+    }
+
+    /** Thread-safe. */
+    public ClusterView getCluster() {
+        return cluster;
+    }
+
+    void onMessage(ReplicaConnection replica, ReplicaToGateway message) {
+        if (message instanceof LeaderHeartbeat heartbeat && (leader == null || leader.isSupersededBy(heartbeat))) {
+            LOGGER.info("Replica {} is the leader of term {}", replica.getId(), heartbeat.term());
+            leader = new Leader(replica, heartbeat, loop.getMonotonicTimeNs());
+            metrics.leaderConnected().set(1);
+            synchronizeCatalog(leader);
+        }
+        Leader sender = leader;
+        if (sender == null || !sender.connection.equals(replica)) {
+            return;
+        }
+        switch (message) {
+            case LeaderHeartbeat heartbeat -> onHeartbeat(sender, heartbeat);
+            case Catalog catalog -> onCatalog(sender, catalog);
+            case BatchCommitted committed -> {
+                window.removeCommitted(committed.batchId());
+                lastProgressNs = loop.getMonotonicTimeNs();
+            }
+            case SnapshotRequest request -> request.stations().forEach(streams::requestSnapshot);
+            case DeliverCommand delivery -> streams.deliverCommand(delivery.command());
+        }
+    }
+
+    void onDisconnect(ReplicaConnection replica, String reason) {
+        if (leader != null && leader.connection.equals(replica)) {
+            LOGGER.info("The connection to leader {} closed: {}", replica.getId(), reason);
+            leader = null;
+            metrics.leaderConnected().set(0);
+        }
+    }
+
+    private void onHeartbeat(Leader sender, LeaderHeartbeat heartbeat) {
+        long nowNs = loop.getMonotonicTimeNs();
+        sender.clock.addSample(heartbeat.logTimeMs(), nowNs);
+        boolean isCatalogChanged = !heartbeat.catalogId().equals(sender.heartbeat.catalogId());
+        sender.heartbeat = heartbeat;
+        if (isCatalogChanged) {
+            synchronizeCatalog(sender);
+        } else if (window.getBatchCount() == 0 && !sender.isAwaitingCatalog) {
+            lastProgressNs = nowNs;
+        }
+    }
+
+    private void synchronizeCatalog(Leader target) {
+        lastProgressNs = loop.getMonotonicTimeNs();
+        target.isAwaitingCatalog = !target.heartbeat.catalogId().equals(cluster.catalogId());
+        if (target.isAwaitingCatalog) {
+            target.connection.sendMessage(new CatalogRequest(target.heartbeat.catalogId()));
+        } else {
+            cluster = new ClusterView(target.heartbeat.incarnation(), cluster.catalogId(), cluster.stations());
+            resendUncommitted(target, Set.of());
+        }
+    }
+
+    private void onCatalog(Leader sender, Catalog catalog) {
+        if (!sender.isAwaitingCatalog || !catalog.catalogId().equals(sender.heartbeat.catalogId())) {
+            // The model changed again in between. The heartbeat that says so causes another request.
+            return;
+        }
+        Map<String, StationPoints> stations = new HashMap<>();
+        catalog.stations().forEach(entry -> stations.put(entry.station(), entry));
+        cluster = new ClusterView(sender.heartbeat.incarnation(), catalog.catalogId(), stations);
+        sender.isAwaitingCatalog = false;
+        lastProgressNs = loop.getMonotonicTimeNs();
+        resendUncommitted(sender, streams.applyCatalog(cluster));
+    }
+
+    private void resendUncommitted(Leader target, Set<String> changedStations) {
+        List<List<StationReport>> uncommitted = window.drainForResend(
+                station -> cluster.stations().containsKey(station) && !changedStations.contains(station));
+        streams.resendLinksAndWatermarks();
+        sendBatch(target, List.of(), true, streams.drainChangedLinks());
+        uncommitted.forEach(reports -> sendBatch(target, reports, false, List.of()));
+        flushStreams(target);
+    }
+
+    private void flushIfDue() {
+        if (leader != null
+                && !leader.isAwaitingCatalog
+                && (streams.hasUrgentReports()
+                        || loop.getMonotonicTimeNs() - lastFlushNs >= WATERMARK_BATCH_INTERVAL_NS)) {
+            flushStreams(leader);
+        }
+    }
+
+    private void flushStreams(Leader target) {
+        lastFlushNs = loop.getMonotonicTimeNs();
+        boolean hasMore = true;
+        while (hasMore && !window.isFull()) {
+            List<StationReport> reports = streams.drainReports(cluster, target.clock, MAX_BATCH_ITEMS);
+            List<LinkState> links = streams.drainChangedLinks();
+            if (!reports.isEmpty() || !links.isEmpty()) {
+                sendBatch(target, reports, false, links);
+            }
+            hasMore = BatchWindow.countItems(reports) >= MAX_BATCH_ITEMS;
+        }
+    }
+
+    private void sendBatch(Leader target, List<StationReport> reports, boolean hasAllLinks, List<LinkState> links) {
+        long batchId = window.addBatch(reports);
+        metrics.batches().increment();
+        target.connection.sendMessage(
+                new ReportBatch(target.clock.getTerm(), cluster.catalogId(), batchId, reports, hasAllLinks, links));
+    }
+
+    private void checkConnections() {
+        metrics.uncommittedBatches().set(window.getBatchCount());
+        long nowNs = loop.getMonotonicTimeNs();
+        long timeoutNs = leader != null && leader.isAwaitingCatalog ? CATALOG_TIMEOUT_NS : PROGRESS_TIMEOUT_NS;
+        if (nowNs - lastProgressNs > timeoutNs) {
+            lastProgressNs = nowNs;
+            replicas.forEach(replica -> replica.close("no leader responded within the timeout"));
+        } else {
+            replicas.forEach(replica -> replica.sendMessage(new KeepAlive()));
+        }
+    }
+}
