@@ -2,20 +2,26 @@ package io.interlock.gateway;
 
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.StationDriver;
+import io.interlock.gateway.iec104.Iec104Driver;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stationlink.StationLinkDriver;
 import io.interlock.gateway.stream.StationSession;
 import io.interlock.gateway.stream.StreamQueue;
 import io.interlock.gateway.uplink.Uplink;
+import io.interlock.iec104.link.LinkParameters;
+import io.interlock.iec104.pointlist.PointList;
+import io.interlock.iec104.pointlist.PointListCsv;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Network;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -33,6 +39,7 @@ public final class Gateway implements AutoCloseable {
      * @param network authenticates with the gateway's certificate
      * @param plainNetwork reaches the IEC 104 stations that have no TLS
      * @param random must not repeat its values after a restart
+     * @param wallClock used only for the time tags of IEC 104 commands
      */
     public record Environment(
             EventLoop uplinkLoop,
@@ -40,6 +47,7 @@ public final class Gateway implements AutoCloseable {
             Network network,
             Network plainNetwork,
             RandomGenerator random,
+            InstantSource wallClock,
             MeterRegistry registry) {}
 
     public Gateway(GatewayConfiguration configuration, Environment environment) {
@@ -68,7 +76,14 @@ public final class Gateway implements AutoCloseable {
             GatewayConfiguration configuration, EventLoop loop, Network network, RandomGenerator random) {
         return new Gateway(
                 configuration,
-                new Environment(loop, List.of(loop), network, network, random, new SimpleMeterRegistry()));
+                new Environment(
+                        loop,
+                        List.of(loop),
+                        network,
+                        network,
+                        random,
+                        InstantSource.system(),
+                        new SimpleMeterRegistry()));
     }
 
     private static List<StationDriver> createDrivers(GatewayConfiguration configuration, Environment environment) {
@@ -76,7 +91,28 @@ public final class Gateway implements AutoCloseable {
         List<StationDriver> drivers = new ArrayList<>();
         drivers.add(new StationLinkDriver(
                 environment.network(), configuration.stationAddress(), tuning.getProbeIntervalNs()));
+        if (configuration.iec104() != null) {
+            drivers.add(createIec104Driver(configuration.iec104(), tuning, environment));
+        }
         return drivers;
+    }
+
+    private static StationDriver createIec104Driver(
+            GatewayConfiguration.Iec104 configuration, GatewayConfiguration.Tuning tuning, Environment environment) {
+        PointList pointList = PointListCsv.readFile(configuration.pointList());
+        List<Iec104Driver.Station> stations = configuration.stations().stream()
+                .map(station -> new Iec104Driver.Station(
+                        station.plaintext() ? environment.plainNetwork() : environment.network(),
+                        station.address(),
+                        pointList.getStation(station.station()),
+                        station.getZone()))
+                .toList();
+        return new Iec104Driver(
+                stations,
+                Objects.requireNonNullElse(configuration.link(), LinkParameters.DEFAULT),
+                tuning.getInterrogationIntervalNs(),
+                environment.random(),
+                environment.wallClock());
     }
 
     @Override

@@ -1,11 +1,17 @@
 package io.interlock.gateway;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.iec104.link.LinkParameters;
 import io.interlock.transport.Addresses;
 import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +63,21 @@ public record GatewayConfiguration(
      * The IEC 60870-5-104 stations that the gateway dials.
      *
      * @param pointList the CSV file with the addresses of their points
+     * @param link the window sizes and timeouts; those of the standard if null
      */
-    public record Iec104(Path pointList, List<Iec104Station> stations) {}
+    public record Iec104(
+            Path pointList,
+            List<Iec104Station> stations,
+            @Nullable LinkParameters link) {
+        public Iec104 {
+            Set<String> stationIds = new HashSet<>();
+            for (Iec104Station station : stations) {
+                if (!stationIds.add(station.station())) {
+                    throw new InvalidInputException("station '" + station.station() + "' is listed twice");
+                }
+            }
+        }
+    }
 
     /**
      * One IEC 60870-5-104 station.
@@ -68,6 +87,24 @@ public record GatewayConfiguration(
      */
     public record Iec104Station(
             String station, String address, @Nullable String timeZone, boolean plaintext) {
+        public Iec104Station {
+            checkAddress("address", address);
+            parseZone(timeZone);
+        }
+
+        private static ZoneId parseZone(@Nullable String timeZone) {
+            try {
+                return timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone);
+            } catch (DateTimeException exception) {
+                throw new InvalidInputException(
+                        "timeZone is '" + timeZone + "', expected a zone such as UTC or Europe/London", exception);
+            }
+        }
+
+        ZoneId getZone() {
+            return parseZone(timeZone);
+        }
+
         public static Iec104Station of(String station, String address) {
             return new Iec104Station(station, address, null, false);
         }

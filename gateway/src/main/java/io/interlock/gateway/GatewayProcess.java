@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,7 +45,13 @@ public final class GatewayProcess implements AutoCloseable {
                 .toList();
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Gateway.Environment environment = new Gateway.Environment(
-                startLoop("uplink"), stationLoops, network, NettyNetwork.createPlain(), new SecureRandom(), registry);
+                startLoop("uplink"),
+                stationLoops,
+                network,
+                NettyNetwork.createPlain(),
+                new SecureRandom(),
+                InstantSource.system(),
+                registry);
         resources.add(new Gateway(configuration, environment)::close);
         if (configuration.metricsAddress() != null) {
             new JvmMemoryMetrics().bindTo(registry);

@@ -1,0 +1,50 @@
+package io.interlock.gateway.iec104;
+
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_FAULTY_VALUE;
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
+
+import io.interlock.gateway.stream.RawValue;
+import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
+import io.interlock.protocol.station.StationProtocol;
+
+/** Converts the information object of a switch or sensor to a {@link RawValue}. */
+final class ValueDecoder {
+    private static final double NORMALIZED_RANGE = 32_768;
+
+    private ValueDecoder() {}
+
+    static int decodeValue(PointAddress point, InformationObject object) {
+        if (!object.hasGoodQuality(point.type().getUntaggedType())) {
+            return RawValue.getBadQuality(point.type().isSensor());
+        }
+        return switch (point.type()) {
+            case DOUBLE -> decodeDoublePoint(object);
+            case SINGLE -> object.isOn() ? SWITCH_STATE_CLOSED_VALUE : SWITCH_STATE_OPEN_VALUE;
+            case SINGLE_INVERTED -> object.isOn() ? SWITCH_STATE_OPEN_VALUE : SWITCH_STATE_CLOSED_VALUE;
+            case FLOAT -> toVolts(point, Float.intBitsToFloat(object.value()));
+            case SCALED -> toVolts(point, (short) object.value());
+            case NORMALIZED -> toVolts(point, (short) object.value() / NORMALIZED_RANGE);
+            case OVERFLOW ->
+                throw new IllegalArgumentException("point '" + point.point() + "' is not a switch or sensor");
+        };
+    }
+
+    private static int decodeDoublePoint(InformationObject object) {
+        return switch (object.getDoubleState()) {
+            case InformationObject.DOUBLE_OFF -> SWITCH_STATE_OPEN_VALUE;
+            case InformationObject.DOUBLE_ON -> SWITCH_STATE_CLOSED_VALUE;
+            case InformationObject.DOUBLE_INTERMEDIATE -> SWITCH_STATE_INTERMEDIATE_VALUE;
+            default -> SWITCH_STATE_FAULTY_VALUE;
+        };
+    }
+
+    /** Uses the magnitude, so that a transducer with reversed polarity does not make a live conductor look dead. */
+    private static int toVolts(PointAddress point, double measuredValue) {
+        return Double.isFinite(measuredValue)
+                ? Math.clamp(Math.round(Math.abs(measuredValue) * point.kvPerUnit() * 1000), 0, Integer.MAX_VALUE)
+                : StationProtocol.BAD_QUALITY_VOLTS;
+    }
+}

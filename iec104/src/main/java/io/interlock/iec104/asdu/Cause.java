@@ -1,0 +1,34 @@
+package io.interlock.iec104.asdu;
+
+/** Causes of transmission. */
+public final class Cause {
+    public static final int SPONTANEOUS = 3;
+    public static final int INITIALIZED = 4;
+    public static final int ACTIVATION = 6;
+    public static final int ACTIVATION_CONFIRMATION = 7;
+    public static final int DEACTIVATION = 8;
+    public static final int DEACTIVATION_CONFIRMATION = 9;
+    public static final int ACTIVATION_TERMINATION = 10;
+    public static final int INTERROGATED = 20;
+    public static final int UNKNOWN_TYPE = 44;
+    public static final int UNKNOWN_CAUSE = 45;
+    public static final int UNKNOWN_COMMON_ADDRESS = 46;
+    public static final int UNKNOWN_OBJECT_ADDRESS = 47;
+
+    private Cause() {}
+
+    public static boolean isError(int cause) {
+        return cause >= UNKNOWN_TYPE && cause <= UNKNOWN_OBJECT_ADDRESS;
+    }
+
+    /** Returns the meaning of {@code cause} in an ASDU that rejects a request. */
+    public static String describeRejection(int cause) {
+        return switch (cause) {
+            case UNKNOWN_TYPE -> "unknown type identification";
+            case UNKNOWN_CAUSE -> "unknown cause of transmission";
+            case UNKNOWN_COMMON_ADDRESS -> "unknown common address";
+            case UNKNOWN_OBJECT_ADDRESS -> "unknown information object address";
+            default -> "negative confirmation";
+        };
+    }
+}

@@ -1,0 +1,32 @@
+package io.interlock.iec104.link;
+
+import io.interlock.core.InvalidInputException;
+
+/**
+ * The window sizes and timeouts of a connection, named as in the standard.
+ *
+ * @param k the maximum number of sent I-frames without an acknowledgement
+ * @param w the number of received I-frames after which an acknowledgement is sent
+ * @param t0Seconds the timeout for establishing a connection
+ * @param t1Seconds the timeout for the acknowledgement of an I-frame or U-frame
+ * @param t2Seconds the maximum delay of an acknowledgement
+ * @param t3Seconds the idle time after which a test frame is sent
+ */
+public record LinkParameters(int k, int w, int t0Seconds, int t1Seconds, int t2Seconds, int t3Seconds) {
+    public static final LinkParameters DEFAULT = new LinkParameters(12, 8, 30, 15, 10, 20);
+
+    public LinkParameters {
+        checkRange("k", k, 32_767);
+        checkRange("w", w, k);
+        checkRange("t0Seconds", t0Seconds, 255);
+        checkRange("t1Seconds", t1Seconds, 255);
+        checkRange("t2Seconds", t2Seconds, t1Seconds - 1);
+        checkRange("t3Seconds", t3Seconds, 48 * 3600);
+    }
+
+    private static void checkRange(String name, int value, int maximum) {
+        if (value < 1 || value > maximum) {
+            throw new InvalidInputException(name + " is " + value + ", expected 1 to " + maximum);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.interlock.iec104.pointlist;
+
+import static io.interlock.iec104.pointlist.PointList.NO_ADDRESS;
+
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
+import io.interlock.iec104.pointlist.PointList.StationAddresses;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Assigns addresses to every point of a valid model: the simulator's addresses, and a template for real stations. */
+public final class PointListGenerator {
+    private static final int COMMAND_OFFSET = 100_000;
+    private static final int SYNCHRONIZE_OFFSET = 200_000;
+
+    private PointListGenerator() {}
+
+    /** Omits the stations that have no point. */
+    public static PointList generatePointList(ModelDefinition model) {
+        PointList pointList = new PointList(new LinkedHashMap<>());
+        for (ModelDefinition.Station station : model.stations()) {
+            int commonAddress = pointList.stations().size() % PointListCsv.MAX_COMMON_ADDRESS + 1;
+            pointList
+                    .stations()
+                    .put(station.id(), new StationAddresses(station.id(), commonAddress, new ArrayList<>()));
+        }
+        for (ModelDefinition.Switch device : model.switches()) {
+            List<PointAddress> points = pointList.getStation(device.station()).points();
+            int address = points.size() + 1;
+            points.add(new PointAddress(
+                    device.id(),
+                    PointType.DOUBLE,
+                    address,
+                    0,
+                    AsduType.C_DC_TA_1,
+                    COMMAND_OFFSET + address,
+                    device.synchroCheck() ? SYNCHRONIZE_OFFSET + address : NO_ADDRESS));
+        }
+        Map<String, String> stationsByNode = model.nodes().stream()
+                .collect(Collectors.toMap(ModelDefinition.Node::id, ModelDefinition.Node::station));
+        for (ModelDefinition.VoltageSensor sensor : model.voltageSensors()) {
+            List<PointAddress> points = pointList
+                    .getStation(Objects.requireNonNull(stationsByNode.get(sensor.node())))
+                    .points();
+            points.add(new PointAddress(
+                    sensor.id(), PointType.FLOAT, points.size() + 1, 1, AsduType.C_DC_TA_1, NO_ADDRESS, NO_ADDRESS));
+        }
+        pointList.stations().values().removeIf(station -> station.points().isEmpty());
+        return pointList;
+    }
+}

@@ -1,0 +1,71 @@
+package io.interlock.iec104.pointlist;
+
+import io.interlock.iec104.asdu.AsduType;
+import io.interlock.protocol.codec.CsvTable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** How a station encodes a point. It uses the untagged ASDU type in an interrogation, and either type for events. */
+public enum PointType {
+    /** A switch with two auxiliary contacts. */
+    DOUBLE(AsduType.M_DP_NA_1, AsduType.M_DP_TB_1),
+    /** A switch whose single point is on when it is closed. */
+    SINGLE(AsduType.M_SP_NA_1, AsduType.M_SP_TB_1),
+    /** A switch whose single point is on when it is open. */
+    SINGLE_INVERTED(AsduType.M_SP_NA_1, AsduType.M_SP_TB_1),
+    FLOAT(AsduType.M_ME_NC_1, AsduType.M_ME_TF_1),
+    SCALED(AsduType.M_ME_NB_1, AsduType.M_ME_TE_1),
+    /** A measurement as a fraction of its range, from -1 to 1. */
+    NORMALIZED(AsduType.M_ME_NA_1, AsduType.M_ME_TD_1),
+    /** A single point that turns on when the station loses events. It is not part of the model. */
+    OVERFLOW(AsduType.M_SP_NA_1, AsduType.M_SP_TB_1);
+
+    private static final Map<String, PointType> BY_NAME = new HashMap<>();
+
+    static {
+        for (PointType type : values()) {
+            BY_NAME.put(CsvTable.normalizeName(type.name()), type);
+            BY_NAME.put(CsvTable.normalizeName(type.name() + " point"), type);
+            for (AsduType asduType : List.of(type.untaggedType, type.taggedType)) {
+                BY_NAME.putIfAbsent(CsvTable.normalizeName(asduType.name()), type);
+                BY_NAME.putIfAbsent(Integer.toString(asduType.getId()), type);
+            }
+        }
+    }
+
+    private final AsduType untaggedType;
+    private final AsduType taggedType;
+
+    PointType(AsduType untaggedType, AsduType taggedType) {
+        this.untaggedType = untaggedType;
+        this.taggedType = taggedType;
+    }
+
+    /** Accepts a constant's name, or the mnemonic or number of one of its ASDU types. */
+    static @Nullable PointType findByName(String name) {
+        return BY_NAME.get(Character.isLetter(name.charAt(0)) ? CsvTable.normalizeName(name) : name);
+    }
+
+    public String getName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public AsduType getUntaggedType() {
+        return untaggedType;
+    }
+
+    public AsduType getTaggedType() {
+        return taggedType;
+    }
+
+    public boolean isSensor() {
+        return this == FLOAT || this == SCALED || this == NORMALIZED;
+    }
+
+    public boolean isSwitch() {
+        return !isSensor() && this != OVERFLOW;
+    }
+}
