@@ -1,8 +1,11 @@
 package io.interlock.simulator;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.transport.Addresses;
 import io.interlock.transport.Identity;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,14 @@ public record SimulatorConfiguration(
         if (grid == null && stations.isEmpty()) {
             throw new InvalidInputException("a simulator configuration needs grid, stations or both");
         }
+        Addresses.parse(gridAddress);
+        Set<String> stationIds = new HashSet<>();
+        for (HostedStation station : stations) {
+            if (!stationIds.add(station.id())) {
+                throw new InvalidInputException("station \"" + station.id() + "\" is listed twice");
+            }
+            station.gateways().forEach(gateway -> Addresses.parse(gateway.address()));
+        }
     }
 
     /**
@@ -40,7 +51,14 @@ public record SimulatorConfiguration(
             String controlAddress,
             String controlToken,
             int updateRate,
-            boolean manualField) {}
+            boolean manualField) {
+        public Grid {
+            Addresses.parse(controlAddress);
+            if (controlToken.isBlank()) {
+                throw new InvalidInputException("controlToken must not be blank");
+            }
+        }
+    }
 
     /**
      * A station that runs in this process.

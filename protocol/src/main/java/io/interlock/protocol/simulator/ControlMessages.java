@@ -1,0 +1,132 @@
+package io.interlock.protocol.simulator;
+
+import io.interlock.core.InvalidInputException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON bodies of the simulator's control API. In an update, a null field keeps its current value. */
+public final class ControlMessages {
+    public static final int MAX_DURATION_MS = 3_600_000;
+    public static final int MAX_UPDATE_RATE = 20_000_000;
+    public static final int MAX_KV = 2000;
+
+    private ControlMessages() {}
+
+    /** What the auxiliary contacts of a device report. Only OPEN and CLOSED are states of the main contact. */
+    public enum Indication {
+        OPEN,
+        CLOSED,
+        INTERMEDIATE,
+        FAULTY,
+        BAD_QUALITY
+    }
+
+    /** Where a drive stops when it is commanded. */
+    public enum Stuck {
+        NONE,
+        AT_START,
+        IN_TRAVEL
+    }
+
+    /** A grid-wide disturbance. */
+    public enum Scenario {
+        /** Clears every injected fault and returns every device to its normal position. */
+        NORMAL,
+        /** The whole update rate consists of breakers that trip and reclose. */
+        POSITION_CHANGES,
+        /** A contiguous 40% of the stations lose supply. */
+        BLACKOUT,
+        /** The grid splits into six islands. */
+        ISLANDS,
+        /** 10% of the stations are silent, and 0.5% of the devices report bad quality. */
+        DEGRADED
+    }
+
+    /** The body of {@code PUT /devices/{id}}. */
+    public record DeviceUpdate(
+            @Nullable Indication position,
+            @Nullable Stuck stuck,
+            @Nullable Integer chatterPeriodMs) {
+        public DeviceUpdate {
+            if (position == null && stuck == null && chatterPeriodMs == null) {
+                throw new InvalidInputException("position, stuck or chatterPeriodMs is required");
+            }
+            checkRange("chatterPeriodMs", chatterPeriodMs, MAX_DURATION_MS);
+        }
+    }
+
+    /** The body of {@code PUT /sensors/{id}}. */
+    public record SensorUpdate(@Nullable Double kv, boolean badQuality) {
+        public SensorUpdate {
+            if (kv == null && !badQuality) {
+                throw new InvalidInputException("kv is required unless badQuality is true");
+            }
+            checkRange("kv", kv, MAX_KV);
+        }
+    }
+
+    /** The body of {@code PUT /stations/{id}}. */
+    public record StationUpdate(
+            @Nullable Boolean silent, @Nullable Integer lagMs) {
+        public StationUpdate {
+            checkRange("lagMs", lagMs, MAX_DURATION_MS);
+        }
+    }
+
+    /** The body of {@code POST /stations/{id}/restart}. */
+    public record RestartRequest(@Nullable Integer downtimeMs) {
+        public RestartRequest {
+            checkRange("downtimeMs", downtimeMs, MAX_DURATION_MS);
+        }
+    }
+
+    /** The body of {@code POST /stations/{id}/drop-links}. A null {@code gateway} means every link. */
+    public record DropLinksRequest(@Nullable String gateway) {}
+
+    /** The body of {@code PUT /settings}, and the reply to {@code GET /settings}. */
+    public record Settings(
+            @Nullable Integer updateRate, @Nullable Integer travelTimePercent) {
+        public Settings {
+            checkRange("updateRate", updateRate, MAX_UPDATE_RATE);
+            checkRange("travelTimePercent", travelTimePercent, 100);
+        }
+    }
+
+    /** The body of {@code POST /scenarios}. */
+    public record ScenarioRequest(Scenario name, @Nullable Long seed) {}
+
+    /** The reply to {@code POST /scenarios}. An island is a live network with a load. */
+    public record GridSummary(int islandCount, int loadCount, int deadLoadCount) {}
+
+    /** The reply to {@code POST /lines/{id}/trip}. */
+    public record TripResult(List<String> openedBreakers) {}
+
+    /** The reply to {@code GET /devices/{id}}. {@code closed} is the main contact, {@code position} the report. */
+    public record DeviceState(boolean closed, Indication position, boolean operating) {}
+
+    /** The reply to {@code GET /sensors/{id}}. {@code kv} is the report, or null for bad quality. */
+    public record SensorState(boolean live, @Nullable Double kv) {}
+
+    /** The reply to {@code GET /state}. */
+    public record TrueState(List<String> closedDevices, List<String> liveSensors) {}
+
+    /** A command that caused an accident. */
+    public record Accident(String kind, String device, String permitId) {}
+
+    /** The reply to {@code GET /accidents}. */
+    public record Accidents(long count, Map<String, Long> countsByKind, List<Accident> latest) {}
+
+    /**
+     * The reply to {@code GET /counters}. Counts start with the grid process.
+     *
+     * @param sentUpdateCount point updates that left a station, counted once however many links carried them
+     */
+    public record Counters(long sentUpdateCount, long executedCommandCount, long accidentCount) {}
+
+    private static void checkRange(String field, @Nullable Number value, int maximum) {
+        if (value != null && !(value.doubleValue() >= 0 && value.doubleValue() <= maximum)) {
+            throw new InvalidInputException(field + " must be between 0 and " + maximum + ", but is " + value);
+        }
+    }
+}

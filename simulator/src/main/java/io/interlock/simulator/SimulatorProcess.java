@@ -1,0 +1,147 @@
+package io.interlock.simulator;
+
+import io.interlock.protocol.codec.ModelFiles;
+import io.interlock.protocol.simulator.ControlMessages.Settings;
+import io.interlock.simulator.SimulatorConfiguration.HostedStation;
+import io.interlock.simulator.control.ControlServer;
+import io.interlock.simulator.grid.Field;
+import io.interlock.simulator.grid.PointCatalog;
+import io.interlock.simulator.grid.StateFile;
+import io.interlock.simulator.link.SimulatorEnvironment;
+import io.interlock.simulator.recording.FieldEvent;
+import io.interlock.simulator.recording.RecordFile;
+import io.interlock.simulator.station.ProtobufStationDriver;
+import io.interlock.simulator.station.Station;
+import io.interlock.simulator.station.StationDriver;
+import io.interlock.simulator.station.StationHost;
+import io.interlock.transport.EventLoop;
+import io.interlock.transport.Identity;
+import io.interlock.transport.NettyEventLoop;
+import io.interlock.transport.NettyNetwork;
+import io.interlock.transport.Network;
+import io.interlock.transport.TlsFiles;
+import java.nio.IntBuffer;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Runs the grid, stations or both on real threads and sockets. */
+public final class SimulatorProcess implements AutoCloseable {
+    private static final int STATIONS_PER_THREAD = 250;
+    private static final long RECORD_FLUSH_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final SimulatorConfiguration configuration;
+    private final Path baseDirectory;
+    private final Deque<Runnable> closeActions = new ArrayDeque<>();
+    private Consumer<FieldEvent> eventListener = event -> {};
+
+    private SimulatorProcess(SimulatorConfiguration configuration, Path baseDirectory) {
+        this.configuration = configuration;
+        this.baseDirectory = baseDirectory;
+    }
+
+    /** Starts the process. Relative paths in {@code configuration} are resolved against {@code baseDirectory}. */
+    public static SimulatorProcess start(SimulatorConfiguration configuration, Path baseDirectory) {
+        SimulatorProcess process = new SimulatorProcess(configuration, baseDirectory);
+        try {
+            if (configuration.recordFile() != null) {
+                process.startRecording(baseDirectory.resolve(configuration.recordFile()));
+            }
+            if (configuration.grid() != null) {
+                process.startGrid(configuration.grid());
+            }
+            process.startStations(configuration.stations());
+            return process;
+        } catch (RuntimeException error) {
+            process.close();
+            throw error;
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!closeActions.isEmpty()) {
+            closeActions.pop().run();
+        }
+    }
+
+    private void startRecording(Path file) {
+        RecordFile recordFile = new RecordFile(file);
+        closeActions.push(recordFile::flush);
+        startLoop("record").schedulePeriodically(RECORD_FLUSH_PERIOD_NS, recordFile::flush);
+        eventListener = recordFile::appendEvent;
+    }
+
+    private void startGrid(SimulatorConfiguration.Grid grid) {
+        Settings settings = new Settings(grid.updateRate(), null);
+        PointCatalog catalog = new PointCatalog(ModelFiles.read(baseDirectory.resolve(grid.modelFile())));
+        IntBuffer storedValues = StateFile.mapValues(baseDirectory.resolve(grid.stateFile()), catalog.getPointIds());
+        SimulatorEnvironment environment = createEnvironment("grid");
+        Field field =
+                callOnLoop(environment.loop(), () -> new Field(environment, catalog, storedValues, grid.manualField()));
+        closeActions.push(() ->
+                CompletableFuture.runAsync(field::close, environment.loop()).join());
+        environment.loop().execute(() -> field.updateSettings(settings));
+
+        ControlServer server = new ControlServer(field, environment.loop(), grid.controlToken());
+        closeActions.push(server::close);
+        server.listen(grid.controlAddress(), locateTlsFiles(SimulatorConfiguration.IDENTITY));
+    }
+
+    private void startStations(List<HostedStation> stations) {
+        Map<String, Function<Station, StationDriver>> driverFactories =
+                stations.parallelStream().collect(Collectors.toMap(HostedStation::id, this::createDriverFactory));
+        int threadCount = Math.min(
+                Math.ceilDiv(stations.size(), STATIONS_PER_THREAD),
+                Runtime.getRuntime().availableProcessors());
+        for (int thread = 0; thread < threadCount; thread++) {
+            List<HostedStation> share = stations.subList(
+                    stations.size() * thread / threadCount, stations.size() * (thread + 1) / threadCount);
+            StationHost.start(
+                    createEnvironment("stations-" + thread),
+                    share.stream().map(HostedStation::id).toList(),
+                    station -> Objects.requireNonNull(driverFactories.get(station.getId()))
+                            .apply(station));
+        }
+    }
+
+    private Function<Station, StationDriver> createDriverFactory(HostedStation hosted) {
+        Network network = NettyNetwork.createWithTls(locateTlsFiles(new Identity(Identity.Role.STATION, hosted.id())));
+        return station -> new ProtobufStationDriver(station, network, hosted.gateways());
+    }
+
+    private SimulatorEnvironment createEnvironment(String threadName) {
+        Network network = NettyNetwork.createWithTls(locateTlsFiles(SimulatorConfiguration.IDENTITY));
+        return new SimulatorEnvironment(
+                startLoop(threadName), network, configuration.gridAddress(), new SplittableRandom(), eventListener);
+    }
+
+    private EventLoop startLoop(String threadName) {
+        NettyEventLoop loop = new NettyEventLoop(threadName);
+        closeActions.push(loop::close);
+        return loop;
+    }
+
+    private TlsFiles locateTlsFiles(Identity identity) {
+        return TlsFiles.locate(baseDirectory.resolve(configuration.tlsDirectory()), identity);
+    }
+
+    private static <T> T callOnLoop(EventLoop loop, Supplier<T> task) {
+        try {
+            return CompletableFuture.supplyAsync(task, loop).join();
+        } catch (CompletionException error) {
+            throw error.getCause() instanceof RuntimeException cause ? cause : error;
+        }
+    }
+}

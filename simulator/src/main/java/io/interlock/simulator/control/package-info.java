@@ -1,0 +1,2 @@
+/** The HTTP control API of the simulator. */
+package io.interlock.simulator.control;

@@ -1,0 +1,2 @@
+/** The link between the grid process and the processes that host stations. */
+package io.interlock.simulator.link;
