@@ -1,7 +1,6 @@
 package io.interlock.simulator.link;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.transport.Framing;
 import java.util.List;
@@ -10,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** A message from the grid to a station host. A {@code stationIndex} refers to the list in {@link HostToGrid.Attach}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
-    @Type(value = GridToHost.Start.class, name = "start"),
-    @Type(value = GridToHost.Stop.class, name = "stop"),
-    @Type(value = GridToHost.SetConditions.class, name = "setConditions"),
-    @Type(value = GridToHost.DropLinks.class, name = "dropLinks"),
-    @Type(value = GridToHost.Changes.class, name = "changes"),
-    @Type(value = GridToHost.OperationEnded.class, name = "operationEnded"),
-    @Type(value = GridToHost.Barrier.class, name = "barrier"),
-    @Type(value = GridToHost.BarrierReply.class, name = "barrierReply")
+    @JsonSubTypes.Type(value = GridToHost.Start.class, name = "start"),
+    @JsonSubTypes.Type(value = GridToHost.Stop.class, name = "stop"),
+    @JsonSubTypes.Type(value = GridToHost.SetConditions.class, name = "setConditions"),
+    @JsonSubTypes.Type(value = GridToHost.DropLinks.class, name = "dropLinks"),
+    @JsonSubTypes.Type(value = GridToHost.Changes.class, name = "changes"),
+    @JsonSubTypes.Type(value = GridToHost.OperationEnded.class, name = "operationEnded"),
+    @JsonSubTypes.Type(value = GridToHost.Barrier.class, name = "barrier"),
+    @JsonSubTypes.Type(value = GridToHost.BarrierReply.class, name = "barrierReply")
 })
 public sealed interface GridToHost {
     Framing FRAMING = Framing.ofLengthPrefix(16 << 20);

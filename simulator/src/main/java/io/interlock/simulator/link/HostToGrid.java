@@ -1,17 +1,16 @@
 package io.interlock.simulator.link;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 
 /** A message from a station host to the grid. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
-    @Type(value = HostToGrid.Attach.class, name = "attach"),
-    @Type(value = HostToGrid.Operate.class, name = "operate"),
-    @Type(value = HostToGrid.Barrier.class, name = "barrier"),
-    @Type(value = HostToGrid.BarrierReply.class, name = "barrierReply")
+    @JsonSubTypes.Type(value = HostToGrid.Attach.class, name = "attach"),
+    @JsonSubTypes.Type(value = HostToGrid.Operate.class, name = "operate"),
+    @JsonSubTypes.Type(value = HostToGrid.Barrier.class, name = "barrier"),
+    @JsonSubTypes.Type(value = HostToGrid.BarrierReply.class, name = "barrierReply")
 })
 public sealed interface HostToGrid {
     /** The first message: the ids of the stations of this host. */
