@@ -6,6 +6,7 @@ import static io.interlock.core.generator.Switchyard.Layout.RING;
 import static io.interlock.core.generator.Switchyard.Layout.SINGLE_BUS;
 
 import io.interlock.core.generator.Switchyard.Layout;
+import io.interlock.core.model.ModelBuilder;
 import io.interlock.core.model.ModelDefinition.Branch;
 import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Source;

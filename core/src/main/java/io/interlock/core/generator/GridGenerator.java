@@ -8,6 +8,7 @@ import static io.interlock.core.generator.GeneratedStation.REGIONAL_KV;
 import static io.interlock.core.generator.Geography.NO_STATION;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelBuilder;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.ModelDefinition.Branch;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import static io.interlock.core.model.SwitchKind.DISCONNECTOR;
 import static io.interlock.core.model.SwitchKind.EARTHING_SWITCH;
 import static io.interlock.core.model.SwitchKind.LOAD_BREAK_SWITCH;
 
+import io.interlock.core.model.ModelBuilder;
 import io.interlock.core.model.ModelDefinition.Node;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.ModelDefinition.VoltageSensor;
@@ -133,7 +134,7 @@ final class Switchyard {
     }
 
     private String addBusbar(String name) {
-        String busbar = addNode(name, nominalKv + " kV busbar " + name);
+        String busbar = addNode(name, "busbar " + name);
         addSwitch(name, "Q15", EARTHING_SWITCH, busbar, null, false);
         addSensor(name, busbar);
         return busbar;

@@ -1,6 +1,5 @@
-package io.interlock.core.generator;
+package io.interlock.core.model;
 
-import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.ModelDefinition.Branch;
 import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Node;

@@ -1,0 +1,51 @@
+package io.interlock.cli.model;
+
+import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.protocol.codec.ModelFiles;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Writes a synthetic grid. */
+@Command(name = "generate", description = "Write a synthetic grid. The same options give the same file.")
+final class GenerateCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(
+            names = "--stations",
+            paramLabel = "N",
+            defaultValue = "420",
+            description = "Number of stations (default: ${DEFAULT-VALUE}).")
+    private int stationCount;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "S",
+            defaultValue = "1",
+            description = "Random seed (default: ${DEFAULT-VALUE}).")
+    private long seed;
+
+    @Option(names = "--output", paramLabel = "FILE", required = true, description = "The model file to write.")
+    private Path outputFile;
+
+    @Override
+    public Integer call() {
+        ModelDefinition model = GridGenerator.generate(stationCount, seed);
+        ModelFiles.write(outputFile, model);
+        spec.commandLine()
+                .getOut()
+                .printf(
+                        "Wrote %s: %d stations, %d switches, %d lines%n",
+                        outputFile,
+                        stationCount,
+                        model.switches().size(),
+                        model.lines().size());
+        return ExitCode.OK;
+    }
+}

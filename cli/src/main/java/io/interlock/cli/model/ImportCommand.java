@@ -1,0 +1,79 @@
+package io.interlock.cli.model;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.modelreview.ModelReview;
+import io.interlock.modelimport.ImportReport;
+import io.interlock.modelimport.ModelImporter;
+import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.codec.ModelFiles;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Converts CGMES or IIDM, with progress on standard error and a summary on standard output. */
+@Command(name = "import", description = "Convert a node-breaker CGMES 2.4, CGMES 3.0 or IIDM export into a model file.")
+final class ImportCommand implements Callable<Integer> {
+    @Mixin
+    private ReportPrinter printer;
+
+    @Parameters(
+            paramLabel = "INPUT",
+            description = "An XML file (also .gz, .bz2 or .xz), a .zip archive or a directory.")
+    private Path input;
+
+    @Option(
+            names = "--output",
+            paramLabel = "FILE",
+            required = true,
+            description = "The model file to write. It is not changed if the import fails.")
+    private Path outputFile;
+
+    @Option(
+            names = "--report",
+            paramLabel = "FILE",
+            description = "Write a JSON report of what each piece of equipment became.")
+    private @Nullable Path reportFile;
+
+    @Override
+    public Integer call() {
+        List<Path> paths = Stream.of(input, outputFile, reportFile)
+                .filter(Objects::nonNull)
+                .map(path -> path.toAbsolutePath().normalize())
+                .toList();
+        if (Set.copyOf(paths).size() < paths.size()) {
+            throw new InvalidInputException("INPUT, --output and --report must be different files");
+        }
+        ModelImporter.Result result = ModelImporter.importModel(input, printer::printProgress);
+        ModelReview review = ModelReview.reviewModel(result.model());
+        if (reportFile != null) {
+            Json.write(reportFile, result.report());
+        }
+        ModelFiles.write(outputFile, result.model().getDefinition());
+        printReport(result.report());
+        printer.printFindings(review.findings());
+        printer.printSummary("Wrote " + outputFile, review);
+        return ExitCode.OK;
+    }
+
+    private void printReport(ImportReport report) {
+        printer.printLine(report.sourceFormat() + " equipment:");
+        report.equipment().stream()
+                .collect(Collectors.groupingBy(
+                        item -> item.sourceType() + " -> " + item.role(), TreeMap::new, Collectors.counting()))
+                .forEach((mapping, count) -> printer.printLine("%8d  %s".formatted(count, mapping)));
+        printer.printLine("");
+        report.warnings()
+                .forEach(warning -> printer.printGroup(warning.code().name(), warning.message(), warning.elements()));
+    }
+}

@@ -1,0 +1,153 @@
+package io.interlock.modelimport.assembly;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelBuilder;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.core.model.ModelDefinition.Load;
+import io.interlock.core.model.ModelDefinition.Node;
+import io.interlock.core.model.ModelDefinition.Source;
+import io.interlock.core.model.ModelDefinition.Switch;
+import io.interlock.core.model.ModelDefinition.VoltageSensor;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.modelimport.assembly.SourceNetwork.Location;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the assembly steps on a source network and emits its model. */
+public final class ModelAssembler {
+    private final SourceNetwork network;
+    private final ModelBuilder model = new ModelBuilder();
+    private final Map<String, String> namesByNode = new HashMap<>();
+    private final Map<String, Node> nodesById = new HashMap<>();
+
+    private ModelAssembler(SourceNetwork network) {
+        this.network = network;
+    }
+
+    /** Afterwards each piece of equipment in {@code network} has its final role and nodes. */
+    public static ModelDefinition assembleModel(SourceNetwork network) {
+        network.throwIfInvalid();
+        if (network.getEquipment().stream().noneMatch(item -> item.role().isSwitch())) {
+            throw SourceNetwork.createBusBranchError("it has no switch");
+        }
+        NodeMerger.mergeNodes(network);
+        EarthResolver.resolveEarths(network);
+        addSourcesAtLineEnds(network);
+        NodeLocator.locateNodes(network);
+        network.throwIfInvalid();
+        return new ModelAssembler(network).buildModel();
+    }
+
+    /** Adds the source that stands for the unknown network beyond {@code node}. */
+    public static void addBoundarySource(SourceNetwork network, String node, @Nullable String name) {
+        String id = node + "#boundary";
+        network.addEquipment(new Equipment(id, name, "boundary", Role.SOURCE, List.of(node), null, false));
+        network.addWarning(ImportWarning.BOUNDARY_SOURCE, id);
+    }
+
+    /** A conductor that ends outside every station leaves the model. */
+    private static void addSourcesAtLineEnds(SourceNetwork network) {
+        Set<Role> passiveRoles =
+                EnumSet.of(Role.BUSBAR, Role.CONNECTION, Role.PART_OF_LINE, Role.EARTH, Role.EARTHING_SWITCH);
+        network.groupEquipmentByNode().forEach((node, attached) -> {
+            List<Equipment> conductors = attached.stream()
+                    .filter(item -> !passiveRoles.contains(item.role()))
+                    .toList();
+            if (network.getLocation(node).station() == null
+                    && conductors.size() == 1
+                    && conductors.getFirst().nodes().size() > 1) {
+                addBoundarySource(network, node, conductors.getFirst().name());
+            }
+        });
+    }
+
+    private ModelDefinition buildModel() {
+        network.getStations().forEach(model::addStation);
+        for (Equipment item : network.getEquipment()) {
+            if (item.role() == Role.BUSBAR) {
+                item.nodes()
+                        .forEach(node -> namesByNode.putIfAbsent(
+                                node, "busbar " + Objects.requireNonNullElse(item.name(), item.id())));
+            }
+        }
+        network.getEquipment().forEach(this::emitEquipment);
+        return model.build();
+    }
+
+    private void emitEquipment(Equipment item) {
+        if (item.role() == Role.EARTH || item.role() == Role.CONNECTION) {
+            return;
+        }
+        List<Node> nodes = item.nodes().stream()
+                .distinct()
+                .map(node -> emitNode(node, item))
+                .toList();
+        switch (item.role()) {
+            case BREAKER -> emitSwitch(item, SwitchKind.BREAKER, nodes);
+            case LOAD_BREAK_SWITCH -> emitSwitch(item, SwitchKind.LOAD_BREAK_SWITCH, nodes);
+            case DISCONNECTOR -> emitSwitch(item, SwitchKind.DISCONNECTOR, nodes);
+            case EARTHING_SWITCH -> emitSwitch(item, SwitchKind.EARTHING_SWITCH, nodes);
+            case LINE -> model.addLine(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
+            case TRANSFORMER -> model.addTransformer(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
+            case SOURCE -> {
+                // A converter may have a second AC terminal.
+                for (int index = 0; index < nodes.size(); index++) {
+                    String id = index == 0 ? item.id() : item.id() + "#" + (index + 1);
+                    model.addSource(new Source(id, item.name(), nodes.get(index).id(), null));
+                }
+            }
+            case LOAD ->
+                model.addLoad(new Load(item.id(), item.name(), nodes.getFirst().id()));
+            case VOLTAGE_SENSOR ->
+                model.addSensor(new VoltageSensor(
+                        item.id(), item.name(), nodes.getFirst().id()));
+            case BUSBAR, CONNECTION, EARTH, PART_OF_LINE, DC_LINK, REPLACED_BY_NEIGHBOR -> {}
+        }
+    }
+
+    private Node emitNode(String id, Equipment user) {
+        return nodesById.computeIfAbsent(id, unused -> {
+            Location location = network.getLocation(id);
+            if (location.station() == null || location.nominalKv() == null) {
+                throw new InvalidInputException(user.getLabel() + ": node '" + id + "' has no "
+                        + (location.station() == null ? "substation" : "nominal voltage")
+                        + ", and is connected to no node that has one");
+            }
+            Node node = new Node(id, namesByNode.get(id), location.station(), location.nominalKv());
+            model.addNode(node);
+            return node;
+        });
+    }
+
+    private void emitSwitch(Equipment item, SwitchKind kind, List<Node> nodes) {
+        String node2 = kind == SwitchKind.EARTHING_SWITCH
+                ? null
+                : ensureTwoEnds(item, nodes).get(1);
+        String station =
+                Objects.requireNonNullElse(item.station(), nodes.getFirst().station());
+        Position position = item.open() ? Position.OPEN : Position.CLOSED;
+        model.addSwitch(new Switch(
+                item.id(), item.name(), station, kind, nodes.getFirst().id(), node2, position, false));
+    }
+
+    /** The model requires distinct ends, and a station still reports a switch that is permanently bridged. */
+    private List<String> ensureTwoEnds(Equipment item, List<Node> nodes) {
+        if (nodes.size() > 1) {
+            return nodes.stream().map(Node::id).toList();
+        }
+        Node node = nodes.getFirst();
+        Node auxiliaryNode = new Node(item.id() + "#end", null, node.station(), node.nominalKv());
+        List<String> ends = List.of(node.id(), auxiliaryNode.id());
+        model.addNode(auxiliaryNode);
+        model.addLine(new Branch(item.id() + "#bridge", null, ends));
+        network.addWarning(ImportWarning.BOTH_ENDS_ON_ONE_NODE, item.id());
+        return ends;
+    }
+}

@@ -1,0 +1,30 @@
+package io.interlock.modelimport.assembly;
+
+/** What a piece of source equipment becomes in the model. */
+public enum Role {
+    BREAKER,
+    LOAD_BREAK_SWITCH,
+    DISCONNECTOR,
+    EARTHING_SWITCH,
+    LINE,
+    TRANSFORMER,
+    SOURCE,
+    LOAD,
+    VOLTAGE_SENSOR,
+    /** A node that carries the equipment's name. */
+    BUSBAR,
+    /** A connection without impedance or a device. Its nodes become one node. */
+    CONNECTION,
+    /** The earth behind an earthing switch, which the model leaves implicit. */
+    EARTH,
+    /** A part of a line that is imported under another id. */
+    PART_OF_LINE,
+    /** Equipment between converters. Each converter is a source, so a DC link joins nothing. */
+    DC_LINK,
+    /** An equivalent for a neighboring network that is itself part of the input. */
+    REPLACED_BY_NEIGHBOR;
+
+    public boolean isSwitch() {
+        return this == BREAKER || this == LOAD_BREAK_SWITCH || this == DISCONNECTOR || this == EARTHING_SWITCH;
+    }
+}

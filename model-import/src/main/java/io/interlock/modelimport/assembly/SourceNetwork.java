@@ -1,0 +1,100 @@
+package io.interlock.modelimport.assembly;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelDefinition.Station;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The network as a reader found it. The assembly steps rewrite its equipment in place and never remove any. */
+public final class SourceNetwork {
+    private static final int MAX_REPORTED_ERRORS = 20;
+
+    /** The station and voltage of a node. A tap or a boundary point may lack either. */
+    public record Location(
+            @Nullable String station, @Nullable Double nominalKv) {}
+
+    private final List<Station> stations = new ArrayList<>();
+    private final Map<String, Location> locationsByNode = new HashMap<>();
+    private final List<Equipment> equipment = new ArrayList<>();
+    private final Map<ImportWarning, List<String>> warnings = new TreeMap<>();
+    private final List<String> errors = new ArrayList<>();
+    private int errorCount;
+
+    /** Creates the refusal of a model without switchgear. {@code evidence} says how it was recognized. */
+    public static InvalidInputException createBusBranchError(String evidence) {
+        return new InvalidInputException("this is a bus-branch model: " + evidence
+                + ". Interlocking needs every breaker and disconnector, so export the network in node-breaker form");
+    }
+
+    public void addStation(Station station) {
+        stations.add(station);
+    }
+
+    public void setLocation(String node, Location location) {
+        locationsByNode.put(node, location);
+    }
+
+    public void addEquipment(Equipment item) {
+        equipment.add(item);
+    }
+
+    public void addWarning(ImportWarning warning, String element) {
+        warnings.computeIfAbsent(warning, unused -> new ArrayList<>()).add(element);
+    }
+
+    /** Records an error, so that {@link #throwIfInvalid} can report several together. */
+    public void addError(String label, String cause) {
+        if (errorCount++ < MAX_REPORTED_ERRORS) {
+            errors.add(label + ": " + cause);
+        }
+    }
+
+    public void throwIfInvalid() {
+        if (errorCount > 0) {
+            int omittedCount = errorCount - errors.size();
+            throw new InvalidInputException("the network cannot be imported:\n  " + String.join("\n  ", errors)
+                    + (omittedCount > 0 ? "\n  and " + omittedCount + " more" : ""));
+        }
+    }
+
+    public List<Equipment> getEquipment() {
+        return Collections.unmodifiableList(equipment);
+    }
+
+    public Map<ImportWarning, List<String>> getWarnings() {
+        return Collections.unmodifiableMap(warnings);
+    }
+
+    public void replaceEquipment(UnaryOperator<Equipment> replacement) {
+        equipment.replaceAll(replacement);
+    }
+
+    /** Returns the equipment at each node, except sensors, with nodes in order of first use. */
+    public Map<String, List<Equipment>> groupEquipmentByNode() {
+        Map<String, List<Equipment>> equipmentByNode = new LinkedHashMap<>();
+        for (Equipment item : equipment) {
+            if (item.role() != Role.VOLTAGE_SENSOR) {
+                item.nodes()
+                        .forEach(node -> equipmentByNode
+                                .computeIfAbsent(node, unused -> new ArrayList<>())
+                                .add(item));
+            }
+        }
+        return equipmentByNode;
+    }
+
+    List<Station> getStations() {
+        return stations;
+    }
+
+    Location getLocation(String node) {
+        return locationsByNode.getOrDefault(node, new Location(null, null));
+    }
+}

@@ -1,0 +1,2 @@
+/** Turns the equipment that a reader found into a model, independently of the source format. */
+package io.interlock.modelimport.assembly;

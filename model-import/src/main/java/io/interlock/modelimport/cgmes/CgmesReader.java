@@ -1,0 +1,237 @@
+package io.interlock.modelimport.cgmes;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelDefinition.Station;
+import io.interlock.modelimport.assembly.Equipment;
+import io.interlock.modelimport.assembly.ImportWarning;
+import io.interlock.modelimport.assembly.Role;
+import io.interlock.modelimport.assembly.SourceNetwork;
+import io.interlock.modelimport.input.Document;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import javax.xml.namespace.QName;
+
+/**
+ * Gives every piece of conducting equipment in a CGMES data set a role, or records an error that names it. An object
+ * counts as conducting equipment if its class is known as such or a terminal refers to it, so an unknown class cannot
+ * leave a gap. PowSyBl's conversion is not used, because it drops several classes without a message.
+ */
+public final class CgmesReader {
+    static final String UNDEFINED_HINT =
+            "is not defined; include all EQ files and the boundary set (EQ_BD) in the input";
+
+    /** Switch classes without a drive, which stations do not normally report. */
+    private static final Set<String> LINK_CLASSES = Set.of("Fuse", "Jumper", "Cut");
+
+    private static final Set<String> VOLTAGE_MEASUREMENT_TYPES = Set.of("Voltage", "LineToLineVoltage");
+
+    private final CimDataset dataset;
+    private final SourceNetwork target;
+    private final ContainerResolver containers;
+    private final Map<String, List<CimObject>> terminalsByEquipment = new HashMap<>();
+    private final Map<String, List<String>> tapNodesByLine = new HashMap<>();
+
+    private CgmesReader(CimDataset dataset, SourceNetwork target) {
+        this.dataset = dataset;
+        this.target = target;
+        containers = new ContainerResolver(dataset);
+    }
+
+    public static boolean isRootElement(QName name) {
+        return name.equals(new QName(CimDataset.RDF_NAMESPACE, "RDF"));
+    }
+
+    public static void readNetwork(List<Document> documents, SourceNetwork target, Consumer<String> progress) {
+        CimDataset dataset = new CimDataset();
+        for (int index = 0; index < documents.size(); index++) {
+            progress.accept("Reading CGMES file " + (index + 1) + " of " + documents.size() + ": "
+                    + documents.get(index).name());
+            dataset.readDocument(documents.get(index));
+        }
+        new CgmesReader(dataset, target).addObjects();
+        BoundaryResolver.resolveBoundaries(dataset, target);
+    }
+
+    private void addObjects() {
+        indexTerminals();
+        for (CimObject object : dataset.getObjects()) {
+            if (isConductingEquipment(object)) {
+                addEquipment(object);
+            } else if (object.getClassName().equals("Substation")) {
+                target.addStation(new Station(object.getId(), object.findValue(CimProperty.NAME)));
+            } else if (object.getClassName().equals("ConnectivityNode")) {
+                target.setLocation(object.getId(), containers.findLocation(object));
+            } else if (object.getClassName().equals("Analog")) {
+                addMeasurement(object);
+            }
+        }
+        target.replaceEquipment(item -> item.withNodes(
+                Stream.concat(item.nodes().stream(), tapNodesByLine.getOrDefault(item.id(), List.of()).stream())
+                        .toList()));
+    }
+
+    private void indexTerminals() {
+        List<CimObject> terminals = dataset.getObjects().stream()
+                .filter(object ->
+                        object.getClassName().equals("Terminal") || object.hasValue(CimProperty.TERMINAL_EQUIPMENT))
+                .sorted(Comparator.comparingDouble(terminal -> terminal.getNumber(CimProperty.TERMINAL_SEQUENCE, 0)))
+                .toList();
+        if (terminals.stream().noneMatch(terminal -> terminal.hasValue(CimProperty.TERMINAL_EQUIPMENT))) {
+            throw new InvalidInputException(
+                    "the input defines no conducting equipment; include the equipment (EQ) profile");
+        }
+        if (terminals.stream().noneMatch(terminal -> terminal.hasValue(CimProperty.TERMINAL_NODE))) {
+            throw SourceNetwork.createBusBranchError("no terminal has a ConnectivityNode");
+        }
+        for (CimObject terminal : terminals) {
+            CimObject equipment = dataset.findTarget(terminal, CimProperty.TERMINAL_EQUIPMENT);
+            if (equipment == null) {
+                target.addError(terminal.getLabel(), describeBadReference(terminal, CimProperty.TERMINAL_EQUIPMENT));
+            } else {
+                terminalsByEquipment
+                        .computeIfAbsent(equipment.getId(), unused -> new ArrayList<>())
+                        .add(terminal);
+            }
+        }
+    }
+
+    private boolean isConductingEquipment(CimObject object) {
+        return EquipmentClass.findClass(object.getClassName()) != null
+                || terminalsByEquipment.containsKey(object.getId())
+                || object.hasValue(CimProperty.EQUIPMENT_BASE_VOLTAGE)
+                || object.hasValue(CimProperty.SWITCH_NORMAL_OPEN);
+    }
+
+    private void addEquipment(CimObject object) {
+        EquipmentClass equipmentClass = EquipmentClass.findClass(object.getClassName());
+        if (object.getDefiningDocument() == null) {
+            target.addError(object.getLabel(), "it " + UNDEFINED_HINT);
+        } else if (equipmentClass == null) {
+            target.addError(object.getLabel(), "this class of conducting equipment is not supported");
+        } else if (equipmentClass.role() == Role.PART_OF_LINE) {
+            addLinePart(object, CimProperty.CLAMP_SEGMENT);
+        } else if (object.hasValue(CimProperty.CUT_SEGMENT)) {
+            addLinePart(object, CimProperty.CUT_SEGMENT);
+        } else {
+            List<String> nodes = resolveNodes(object, equipmentClass.role());
+            if (nodes.size() < equipmentClass.minNodeCount() || nodes.size() > equipmentClass.maxNodeCount()) {
+                int expectedCount =
+                        Math.clamp(nodes.size(), equipmentClass.minNodeCount(), equipmentClass.maxNodeCount());
+                target.addError(
+                        object.getLabel(),
+                        "it has " + nodes.size() + " connected terminal(s); expected " + expectedCount);
+            }
+            addWithRole(object, refineRole(object, equipmentClass.role()), nodes);
+        }
+    }
+
+    /** The earth side of an earthing switch, and a junction of a boundary set, may have a terminal without a node. */
+    private List<String> resolveNodes(CimObject equipment, Role role) {
+        List<String> nodes = new ArrayList<>();
+        for (CimObject terminal : getTerminals(equipment)) {
+            String nodeId = terminal.findValue(CimProperty.TERMINAL_NODE);
+            if (nodeId == null && (role == Role.EARTHING_SWITCH || role == Role.CONNECTION)) {
+                continue;
+            }
+            CimObject node = dataset.findTarget(terminal, CimProperty.TERMINAL_NODE);
+            if (node == null || !node.getClassName().equals("ConnectivityNode")) {
+                target.addError(equipment.getLabel(), describeBadReference(terminal, CimProperty.TERMINAL_NODE));
+            }
+            nodes.add(Objects.requireNonNullElse(nodeId, terminal.getId()));
+        }
+        return nodes;
+    }
+
+    private Role refineRole(CimObject object, Role defaultRole) {
+        if (LINK_CLASSES.contains(object.getClassName()) && !isOpen(object)) {
+            target.addWarning(ImportWarning.FIXED_LINK, object.getId());
+            return Role.LINE;
+        }
+        if (object.getClassName().equals("EquivalentBranch") && joinsDifferentVoltages(object)) {
+            return Role.TRANSFORMER;
+        }
+        boolean generates = object.hasValue(CimProperty.GENERATING_UNIT)
+                || "AsynchronousMachineKind.generator".equals(object.findValue(CimProperty.ASYNCHRONOUS_MACHINE_TYPE));
+        return defaultRole == Role.LOAD && generates ? Role.SOURCE : defaultRole;
+    }
+
+    private boolean joinsDifferentVoltages(CimObject branch) {
+        return getTerminals(branch).stream()
+                        .map(terminal -> dataset.findTarget(terminal, CimProperty.TERMINAL_NODE))
+                        .filter(Objects::nonNull)
+                        .map(node -> containers.findLocation(node).nominalKv())
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .count()
+                > 1;
+    }
+
+    /** A clamp or a closed cut along a line segment makes its nodes further ends of that line. */
+    private void addLinePart(CimObject object, CimProperty segmentProperty) {
+        CimObject segment = dataset.findTarget(object, segmentProperty);
+        if (segment == null || !segment.getClassName().equals("ACLineSegment")) {
+            target.addError(object.getLabel(), describeBadReference(object, segmentProperty));
+        } else if (segmentProperty == CimProperty.CUT_SEGMENT && isOpen(object)) {
+            target.addError(
+                    object.getLabel(),
+                    "it divides " + segment.getLabel() + "; export the two parts as separate segments");
+        } else {
+            List<String> nodes = resolveNodes(object, Role.PART_OF_LINE);
+            tapNodesByLine
+                    .computeIfAbsent(segment.getId(), unused -> new ArrayList<>())
+                    .addAll(nodes);
+            addWithRole(object, Role.PART_OF_LINE, nodes);
+        }
+    }
+
+    private void addMeasurement(CimObject measurement) {
+        String type = measurement.findValue(CimProperty.MEASUREMENT_TYPE);
+        CimObject terminal = dataset.findTarget(measurement, CimProperty.MEASUREMENT_TERMINAL);
+        String node = terminal == null ? null : terminal.findValue(CimProperty.TERMINAL_NODE);
+        if (type != null && node != null && VOLTAGE_MEASUREMENT_TYPES.contains(type)) {
+            addWithRole(measurement, Role.VOLTAGE_SENSOR, List.of(node));
+        }
+    }
+
+    private void addWithRole(CimObject object, Role role, List<String> nodes) {
+        boolean open = isOpen(object);
+        if (open && !role.isSwitch() && role != Role.EARTH) {
+            target.addWarning(ImportWarning.TERMINAL_KEPT_CONNECTED, object.getId());
+        }
+        if (role.isSwitch()
+                && !open
+                && !object.hasValue(CimProperty.SWITCH_OPEN)
+                && !object.hasValue(CimProperty.SWITCH_NORMAL_OPEN)) {
+            target.addWarning(ImportWarning.POSITION_MISSING, object.getId());
+        }
+        String station = role.isSwitch() ? containers.findLocation(object).station() : null;
+        target.addEquipment(new Equipment(
+                object.getId(), object.findValue(CimProperty.NAME), object.getClassName(), role, nodes, station, open));
+    }
+
+    /** CGMES says "open" with Switch.open, with Switch.normalOpen if SSH omits the switch, or with a terminal. */
+    private boolean isOpen(CimObject object) {
+        return object.getBoolean(CimProperty.SWITCH_OPEN, object.getBoolean(CimProperty.SWITCH_NORMAL_OPEN, false))
+                || getTerminals(object).stream()
+                        .anyMatch(terminal -> !terminal.getBoolean(CimProperty.TERMINAL_CONNECTED, true));
+    }
+
+    private List<CimObject> getTerminals(CimObject equipment) {
+        return terminalsByEquipment.getOrDefault(equipment.getId(), List.of());
+    }
+
+    private static String describeBadReference(CimObject object, CimProperty property) {
+        if (object.getDefiningDocument() == null) {
+            return "it " + UNDEFINED_HINT;
+        }
+        String value = object.findValue(property);
+        return property.getLocalName() + (value == null ? " is missing" : " '" + value + "' " + UNDEFINED_HINT);
+    }
+}

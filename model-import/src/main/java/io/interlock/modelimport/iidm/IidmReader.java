@@ -1,0 +1,172 @@
+package io.interlock.modelimport.iidm;
+
+import com.powsybl.commons.report.ReportNode;
+import com.powsybl.iidm.network.BoundaryLine;
+import com.powsybl.iidm.network.Connectable;
+import com.powsybl.iidm.network.Identifiable;
+import com.powsybl.iidm.network.IdentifiableType;
+import com.powsybl.iidm.network.Network;
+import com.powsybl.iidm.network.Substation;
+import com.powsybl.iidm.network.Switch;
+import com.powsybl.iidm.network.Terminal;
+import com.powsybl.iidm.network.TieLine;
+import com.powsybl.iidm.network.TopologyKind;
+import com.powsybl.iidm.network.VoltageLevel;
+import com.powsybl.iidm.network.impl.NetworkFactoryImpl;
+import com.powsybl.iidm.serde.ImportOptions;
+import com.powsybl.iidm.serde.NetworkSerDe;
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelDefinition.Station;
+import io.interlock.modelimport.assembly.Equipment;
+import io.interlock.modelimport.assembly.ImportWarning;
+import io.interlock.modelimport.assembly.Role;
+import io.interlock.modelimport.assembly.SourceNetwork;
+import io.interlock.modelimport.assembly.SourceNetwork.Location;
+import io.interlock.modelimport.input.Document;
+import io.interlock.modelimport.input.XmlCursor;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import javax.xml.namespace.QName;
+import org.jspecify.annotations.Nullable;
+
+/** Loads an IIDM document with PowSyBl and gives each of its identifiable objects a role. */
+public final class IidmReader {
+    private final SourceNetwork target;
+
+    private IidmReader(SourceNetwork target) {
+        this.target = target;
+    }
+
+    public static boolean isRootElement(QName name) {
+        return name.getLocalPart().equals("network") && name.getNamespaceURI().contains("/schema/iidm/");
+    }
+
+    public static void readNetwork(Document document, SourceNetwork target) {
+        Network network = parseDocument(document);
+        if (network.getSourceFormat().equals("CGMES")) {
+            target.addWarning(ImportWarning.CONVERTED_FROM_CGMES, network.getId());
+        }
+        IidmReader reader = new IidmReader(target);
+        network.getVoltageLevels().forEach(reader::addVoltageLevel);
+        network.getIdentifiables().stream()
+                .sorted(Comparator.comparing(Identifiable::getId))
+                .forEach(reader::addObject);
+    }
+
+    private static Network parseDocument(Document document) {
+        // PowSyBl configures its own parser, so a first pass applies the limits and rejects a DTD.
+        try (XmlCursor cursor = XmlCursor.openDocument(document)) {
+            while (cursor.advanceToElement()) {}
+        }
+        ImportOptions options = new ImportOptions().setIncludedExtensions(Set.of());
+        try (InputStream input = new BufferedInputStream(Files.newInputStream(document.file()))) {
+            return NetworkSerDe.read(input, options, null, new NetworkFactoryImpl(), ReportNode.NO_OP);
+        } catch (IOException | RuntimeException e) {
+            // PowSyBl reports bad content with many unchecked types, NullPointerException included.
+            String cause = Objects.requireNonNullElse(e.getMessage(), "a required attribute is missing");
+            throw new InvalidInputException(document.name() + ": invalid IIDM: " + cause, e);
+        }
+    }
+
+    private void addVoltageLevel(VoltageLevel level) {
+        if (level.getTopologyKind() != TopologyKind.NODE_BREAKER) {
+            throw SourceNetwork.createBusBranchError(
+                    "voltage level '" + level.getId() + "' has topologyKind " + level.getTopologyKind());
+        }
+        Location location =
+                new Location(level.getSubstation().map(Substation::getId).orElse(null), level.getNominalV());
+        for (int node : level.getNodeBreakerView().getNodes()) {
+            target.setLocation(getNodeId(level, node), location);
+        }
+        for (var connection : level.getNodeBreakerView().getInternalConnections()) {
+            String id = level.getId() + "#" + connection.getNode1() + "-" + connection.getNode2();
+            List<String> nodes =
+                    List.of(getNodeId(level, connection.getNode1()), getNodeId(level, connection.getNode2()));
+            target.addEquipment(new Equipment(id, null, "INTERNAL_CONNECTION", Role.CONNECTION, nodes, null, false));
+        }
+    }
+
+    private void addObject(Identifiable<?> object) {
+        switch (object.getType()) {
+            case NETWORK, VOLTAGE_LEVEL, AREA, OVERLOAD_MANAGEMENT_SYSTEM, DC_NODE, DC_BUS -> {}
+            case SUBSTATION -> target.addStation(new Station(object.getId(), findName(object)));
+            case SWITCH -> addSwitch((Switch) object);
+            case BUSBAR_SECTION -> addEquipment(object, Role.BUSBAR);
+            case LINE, TIE_LINE -> addEquipment(object, Role.LINE);
+            case TWO_WINDINGS_TRANSFORMER, THREE_WINDINGS_TRANSFORMER -> addEquipment(object, Role.TRANSFORMER);
+            case GENERATOR, BATTERY, HVDC_CONVERTER_STATION, LINE_COMMUTATED_CONVERTER, VOLTAGE_SOURCE_CONVERTER ->
+                addEquipment(object, Role.SOURCE);
+            case LOAD, SHUNT_COMPENSATOR, STATIC_VAR_COMPENSATOR -> addEquipment(object, Role.LOAD);
+            case BOUNDARY_LINE -> addBoundaryLine((BoundaryLine) object);
+            case GROUND -> addEquipment(object, Role.EARTH);
+            case HVDC_LINE, DC_LINE, DC_SWITCH, DC_GROUND -> addEquipment(object, Role.DC_LINK);
+            default ->
+                target.addError(
+                        Equipment.formatLabel(object.getType().name(), object.getId(), findName(object)),
+                        "this type is not supported");
+        }
+    }
+
+    private void addBoundaryLine(BoundaryLine line) {
+        addEquipment(line, line.isPaired() ? Role.PART_OF_LINE : Role.SOURCE);
+        if (!line.isPaired()) {
+            target.addWarning(ImportWarning.BOUNDARY_SOURCE, line.getId());
+        }
+    }
+
+    /** A closed fictitious switch is plain wire: as a switch, it would offer an isolation point that does not exist. */
+    private void addSwitch(Switch device) {
+        Role role = switch (device.getKind()) {
+            case BREAKER -> Role.BREAKER;
+            case LOAD_BREAK_SWITCH -> Role.LOAD_BREAK_SWITCH;
+            case DISCONNECTOR -> Role.DISCONNECTOR;
+        };
+        if ("GroundDisconnector".equals(device.getProperty("CGMES.originalClass"))) {
+            role = Role.EARTHING_SWITCH;
+        } else if (device.isFictitious() && device.isOpen()) {
+            target.addWarning(ImportWarning.OPEN_LINK, device.getId());
+        } else if (device.isFictitious()) {
+            role = Role.CONNECTION;
+        }
+        VoltageLevel level = device.getVoltageLevel();
+        List<String> nodes = List.of(
+                getNodeId(level, level.getNodeBreakerView().getNode1(device.getId())),
+                getNodeId(level, level.getNodeBreakerView().getNode2(device.getId())));
+        String sourceType = (device.isFictitious() ? "FICTITIOUS_" : "") + device.getKind();
+        target.addEquipment(
+                new Equipment(device.getId(), findName(device), sourceType, role, nodes, null, device.isOpen()));
+    }
+
+    private void addEquipment(Identifiable<?> object, Role role) {
+        List<? extends Terminal> terminals = switch (object) {
+            case TieLine tie -> List.of(tie.getTerminal1(), tie.getTerminal2());
+            case Connectable<?> connectable -> connectable.getTerminals();
+            default -> List.of();
+        };
+        List<String> nodes = terminals.stream()
+                .map(terminal -> getNodeId(
+                        terminal.getVoltageLevel(),
+                        terminal.getNodeBreakerView().getNode()))
+                .toList();
+        target.addEquipment(
+                new Equipment(object.getId(), findName(object), object.getType().name(), role, nodes, null, false));
+    }
+
+    /** IIDM nodes have only numbers, which can change between exports, so a busbar lends its id to its node. */
+    private static String getNodeId(VoltageLevel level, int node) {
+        Terminal terminal = level.getNodeBreakerView().getTerminal(node);
+        return terminal != null && terminal.getConnectable().getType() == IdentifiableType.BUSBAR_SECTION
+                ? terminal.getConnectable().getId()
+                : level.getId() + "#" + node;
+    }
+
+    private static @Nullable String findName(Identifiable<?> object) {
+        return object.getOptionalName().filter(name -> !name.isBlank()).orElse(null);
+    }
+}

@@ -1,0 +1,2 @@
+/** Reads node-breaker IIDM through PowSyBl. */
+package io.interlock.modelimport.iidm;

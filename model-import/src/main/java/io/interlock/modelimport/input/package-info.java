@@ -1,0 +1,2 @@
+/** Bounded reading of untrusted directories, archives and XML. */
+package io.interlock.modelimport.input;
