@@ -1,0 +1,120 @@
+package io.interlock.client;
+
+import static io.interlock.client.Caller.createRequestId;
+import static io.interlock.client.Caller.encodeQuery;
+import static io.interlock.client.Caller.encodeSegment;
+
+import io.interlock.client.ApiCall.RetryPolicy;
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.SensorOutage;
+import io.interlock.core.api.Token;
+import io.interlock.core.api.Tokens;
+import io.interlock.core.api.User;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.protocol.http.ApiHeaders;
+import io.interlock.protocol.http.MemberAddress;
+import io.vertx.core.http.HttpMethod;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The API for users, tokens, rule modes, models and the cluster, for one user. */
+public final class Administration {
+    private final Caller caller;
+
+    Administration(Caller caller) {
+        this.caller = caller;
+    }
+
+    public CompletableFuture<AdminChange> proposeChange(AdminAction action, String justification) {
+        return caller.postJson(
+                "/v1/changes", new Request.ProposeChange(createRequestId(), action, justification), AdminChange.class);
+    }
+
+    /** Uploads the content of a model file. The model becomes active when a second administrator approves. */
+    public CompletableFuture<AdminChange> proposeModel(byte[] modelJson, String justification) {
+        String uri = "/v1/model" + encodeQuery(Map.of("requestId", createRequestId(), "justification", justification));
+        return caller.sendBytes(
+                HttpMethod.POST, uri, ApiHeaders.JSON, modelJson, RetryPolicy.AFTER_FAILURE, AdminChange.class);
+    }
+
+    /** {@code tokenShareHash} is required to approve an {@link AdminAction.IssueToken}, and ignored otherwise. */
+    public CompletableFuture<AdminChange> approveChange(String changeId, @Nullable String tokenShareHash) {
+        Request request = new Request.ApproveChange(createRequestId(), changeId, tokenShareHash);
+        return caller.postJson("/v1/changes/" + encodeSegment(changeId) + "/approve", request, AdminChange.class);
+    }
+
+    public CompletableFuture<AdminChange> rejectChange(String changeId) {
+        return caller.sendAction(HttpMethod.DELETE, "/v1/changes/" + encodeSegment(changeId), AdminChange.class);
+    }
+
+    public CompletableFuture<List<AdminChange>> listProposedChanges() {
+        return caller.getList("/v1/changes", AdminChange[].class);
+    }
+
+    public CompletableFuture<User> getOwnUser() {
+        return caller.getResource("/v1/me", User.class);
+    }
+
+    public CompletableFuture<List<User>> listUsers() {
+        return caller.getList("/v1/users", User[].class);
+    }
+
+    /** Registers {@code secret} as another token of this user. Only its hash is sent. */
+    public CompletableFuture<Token> issueOwnToken(String label, String secret) {
+        return caller.postJson(
+                "/v1/tokens",
+                new Request.IssueOwnToken(createRequestId(), label, Tokens.hashToken(secret)),
+                Token.class);
+    }
+
+    public CompletableFuture<Token> revokeToken(String tokenId) {
+        return caller.sendAction(HttpMethod.DELETE, "/v1/tokens/" + encodeSegment(tokenId), Token.class);
+    }
+
+    /** Returns all tokens for an administrator, and the user's own otherwise. */
+    public CompletableFuture<List<Token>> listTokens() {
+        return caller.getList("/v1/tokens", Token[].class);
+    }
+
+    public CompletableFuture<RuleModes> getRuleModes() {
+        return caller.getResource("/v1/rules", RuleModes.class);
+    }
+
+    public CompletableFuture<List<SensorOutage>> listSensorOutages() {
+        return caller.getList("/v1/sensor-outages", SensorOutage[].class);
+    }
+
+    public CompletableFuture<ServiceStatus> addMember(String replicaId, String address) {
+        MemberAddress member = new MemberAddress(replicaId, address);
+        return caller.sendJson(
+                HttpMethod.PUT, getMemberUri(replicaId), member, RetryPolicy.AFTER_FAILURE, ServiceStatus.class);
+    }
+
+    public CompletableFuture<ServiceStatus> removeMember(String replicaId) {
+        return caller.sendJson(
+                HttpMethod.DELETE, getMemberUri(replicaId), Map.of(), RetryPolicy.AFTER_FAILURE, ServiceStatus.class);
+    }
+
+    public CompletableFuture<ServiceStatus> transferLeadership() {
+        return caller.sendJson(
+                HttpMethod.POST,
+                "/v1/cluster/leadership-transfer",
+                Map.of(),
+                RetryPolicy.IF_UNSENT,
+                ServiceStatus.class);
+    }
+
+    /** Writes a ZIP archive of one replica's state and decision archive to {@code output}. */
+    public CompletableFuture<Void> downloadBackup(OutputStream output) {
+        return caller.downloadTo("/v1/backup", output);
+    }
+
+    private static String getMemberUri(String replicaId) {
+        return "/v1/cluster/members/" + encodeSegment(replicaId);
+    }
+}

@@ -1,0 +1,38 @@
+package io.interlock.client;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.http.Problem;
+
+/**
+ * An error response. Status 503 also stands for a timeout or a lost connection: the outcome is unknown until a retry
+ * with the same {@code requestId} settles it. A refused command is a decision, not an exception.
+ */
+public final class ApiException extends RuntimeException {
+    public static final int OVERLOADED = 429;
+    public static final int UNAVAILABLE = 503;
+    private static final long serialVersionUID = 1L;
+
+    private final int status;
+
+    ApiException(int status, String detail) {
+        super(detail + " (HTTP " + status + ")", null, false, false);
+        this.status = status;
+    }
+
+    static ApiException fromResponse(int status, byte[] body) {
+        try {
+            return new ApiException(status, Json.read(body, Problem.class).detail());
+        } catch (InvalidInputException e) {
+            return new ApiException(status, "the response is not a problem document; check the replica URL");
+        }
+    }
+
+    public int getStatus() {
+        return status;
+    }
+
+    public boolean isRetryable() {
+        return status == OVERLOADED || status == UNAVAILABLE;
+    }
+}

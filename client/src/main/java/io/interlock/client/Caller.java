@@ -1,0 +1,119 @@
+package io.interlock.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.interlock.client.ApiCall.RetryPolicy;
+import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.http.ApiHeaders;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Encodes the requests and decodes the responses of one user. */
+final class Caller {
+    /** A newer replica may add fields. */
+    private static final ObjectReader READER =
+            Json.getMapper().reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private final InterlockClient client;
+    private final String token;
+
+    Caller(InterlockClient client, String token) {
+        this.client = client;
+        this.token = token;
+    }
+
+    static String encodeSegment(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+
+    static String encodeQuery(Map<String, String> parameters) {
+        return parameters.entrySet().stream()
+                .map(entry -> entry.getKey() + "=" + encodeSegment(entry.getValue()))
+                .collect(Collectors.joining("&", "?", ""));
+    }
+
+    static String createRequestId() {
+        return UUID.randomUUID().toString();
+    }
+
+    /** Posts a fast, idempotent request. */
+    <T> CompletableFuture<T> postJson(String uri, Object body, Class<T> replyType) {
+        return sendJson(HttpMethod.POST, uri, body, RetryPolicy.HEDGED, replyType);
+    }
+
+    /** Sends a logged request that has no field besides its path parameter and a new {@code requestId}. */
+    <T> CompletableFuture<T> sendAction(HttpMethod method, String uri, Class<T> replyType) {
+        return sendJson(method, uri + "?requestId=" + createRequestId(), Map.of(), RetryPolicy.HEDGED, replyType);
+    }
+
+    <T> CompletableFuture<T> sendJson(
+            HttpMethod method, String uri, Object body, RetryPolicy policy, Class<T> replyType) {
+        return sendBytes(method, uri, ApiHeaders.JSON, Json.write(body), policy, replyType);
+    }
+
+    <T> CompletableFuture<T> getResource(String uri, Class<T> type) {
+        return sendBytes(HttpMethod.GET, uri, ApiHeaders.JSON, new byte[0], RetryPolicy.HEDGED, type);
+    }
+
+    <T> CompletableFuture<T> getLargeResource(String uri, Class<T> type) {
+        return sendBytes(HttpMethod.GET, uri, ApiHeaders.JSON, new byte[0], RetryPolicy.AFTER_FAILURE, type);
+    }
+
+    <T> CompletableFuture<List<T>> getList(String uri, Class<T[]> arrayType) {
+        return getResource(uri, arrayType).thenApply(List::of);
+    }
+
+    <T> CompletableFuture<T> sendBytes(
+            HttpMethod method, String uri, String contentType, byte[] body, RetryPolicy policy, Class<T> replyType) {
+        ApiCall call = new ApiCall(method, uri, token, contentType, Buffer.buffer(body), policy);
+        return client.executeCall(call, HttpClientResponse::body).thenApply(reply -> decodeReply(reply, replyType));
+    }
+
+    /** Copies a response to {@code output} as it arrives. A retry would repeat output, so there is none. */
+    CompletableFuture<Void> downloadTo(String uri, OutputStream output) {
+        ApiCall call = new ApiCall(HttpMethod.GET, uri, token, ApiHeaders.JSON, Buffer.buffer(), RetryPolicy.IF_UNSENT);
+        return client.executeCall(call, response -> copyBody(response, output));
+    }
+
+    private static Future<Void> copyBody(HttpClientResponse response, OutputStream output) {
+        Promise<Void> done = Promise.promise();
+        response.exceptionHandler(done::tryFail).endHandler(done::tryComplete).handler(chunk -> {
+            response.pause();
+            Vertx.currentContext()
+                    .executeBlocking(() -> {
+                        output.write(chunk.getBytes());
+                        output.flush();
+                        return chunk;
+                    })
+                    .onSuccess(written -> response.resume())
+                    .onFailure(error -> {
+                        done.tryFail(error);
+                        response.request().reset();
+                    });
+        });
+        return done.future();
+    }
+
+    private static <T> T decodeReply(Buffer reply, Class<T> type) {
+        try {
+            return READER.readValue(reply.getBytes(), type);
+        } catch (IOException e) {
+            throw new UncheckedIOException("the response is not a valid " + type.getSimpleName(), e);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.interlock.client;
+
+import io.interlock.protocol.codec.FileAccess;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * An asynchronous, thread-safe client of a cluster, with one HTTP/2 connection to each replica. It prefers the leader,
+ * and repeats an unanswered request on another replica with the same {@code requestId}.
+ *
+ * <p>Futures complete on the client's only I/O thread, so their callbacks must not block. They fail with
+ * {@link ApiException}.
+ */
+public final class InterlockClient implements AutoCloseable {
+    private static final int MAX_PENDING_CALLS = 100_000;
+    private static final int MAX_CERTIFICATE_BYTES = 1 << 20;
+    private static final int CONNECTION_WINDOW_BYTES = 16 << 20;
+    private static final long PROBE_INTERVAL_MS = 500;
+
+    private final ClientSettings settings;
+    private final Vertx vertx;
+    private final Context context;
+    private final List<Endpoint> endpoints;
+    private final RetryBudget budget = new RetryBudget();
+    private final Set<PendingCall<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+    private volatile boolean isClosed;
+
+    private InterlockClient(ClientSettings settings) {
+        this.settings = settings;
+        List<URI> urls = settings.urls().stream().map(Endpoint::parseUrl).toList();
+        HttpClientOptions options = createHttpOptions(settings);
+        vertx = Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(1)
+                .setUseDaemonThread(true)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        context = vertx.getOrCreateContext();
+        HttpClient httpClient =
+                vertx.createHttpClient(options, new PoolOptions().setMaxWaitQueueSize(MAX_PENDING_CALLS));
+        endpoints = urls.stream().map(url -> new Endpoint(httpClient, url)).toList();
+        context.runOnContext(
+                ignored -> vertx.setPeriodic(0, PROBE_INTERVAL_MS, id -> endpoints.forEach(Endpoint::sendProbe)));
+    }
+
+    /** Returns at once; connections are opened in the background. */
+    public static InterlockClient connect(ClientSettings settings) {
+        return new InterlockClient(settings);
+    }
+
+    public static InterlockClient connect(ClusterFile cluster) {
+        return connect(ClientSettings.of(cluster));
+    }
+
+    /** Returns the API for the user of {@code token}. Sessions are cheap and share this client's connections. */
+    public Session openSession(String token) {
+        return new Session(new Caller(this, token));
+    }
+
+    /** Fails all pending calls and closes the connections. */
+    @Override
+    public void close() {
+        isClosed = true;
+        pendingCalls.forEach(pending -> pending.getResult().completeExceptionally(createClosedError()));
+        vertx.close().toCompletionStage().toCompletableFuture().join();
+    }
+
+    <T> CompletableFuture<T> executeCall(ApiCall call, Function<HttpClientResponse, Future<T>> bodyReader) {
+        if (pendingCalls.size() >= MAX_PENDING_CALLS) {
+            return CompletableFuture.failedFuture(new ApiException(
+                    ApiException.OVERLOADED, "the client has " + MAX_PENDING_CALLS + " pending calls"));
+        }
+        PendingCall<T> pending = new PendingCall<>(vertx, settings, endpoints, budget, call, bodyReader);
+        CompletableFuture<T> result = pending.getResult();
+        pendingCalls.add(pending);
+        if (isClosed) {
+            result.completeExceptionally(createClosedError());
+        } else {
+            context.runOnContext(ignored -> pending.startCall());
+        }
+        return result.whenComplete((value, error) -> pendingCalls.remove(pending));
+    }
+
+    private static ApiException createClosedError() {
+        return new ApiException(ApiException.UNAVAILABLE, "the client is closed");
+    }
+
+    private static HttpClientOptions createHttpOptions(ClientSettings settings) {
+        HttpClientOptions options = new HttpClientOptions()
+                .setProtocolVersion(HttpVersion.HTTP_2)
+                .setHttp2ClearTextUpgrade(false)
+                .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
+                .setUseAlpn(true)
+                .setConnectTimeout(1000);
+        Path caCertificate = settings.caCertificate();
+        if (caCertificate != null) {
+            byte[] pem = FileAccess.readBytes(caCertificate, MAX_CERTIFICATE_BYTES);
+            options.setTrustOptions(new PemTrustOptions().addCertValue(Buffer.buffer(pem)));
+        }
+        return options;
+    }
+}

@@ -1,0 +1,185 @@
+package io.interlock.client;
+
+import io.interlock.client.ApiCall.RetryPolicy;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * The attempts of one call, at most one in flight for each replica. The first definite response wins. Confined to the
+ * client's event loop. The design is compared with its alternatives in journal/client-failover.md.
+ */
+final class PendingCall<T> {
+    /** Retries keep their initial delay for the duration of a leader election, and back off afterwards. */
+    private static final long BACKOFF_START_MS = 500;
+
+    private static final long MAX_RETRY_DELAY_MS = 500;
+
+    private final Vertx vertx;
+    private final ClientSettings settings;
+    private final List<Endpoint> endpoints;
+    private final RetryBudget budget;
+    private final ApiCall call;
+    private final Function<HttpClientResponse, Future<T>> bodyReader;
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final long startNs = System.nanoTime();
+    private final int[] attemptCounts;
+    private final boolean[] isInFlight;
+    private int inFlightCount;
+    private long timerId = -1;
+    private ApiException lastError;
+
+    PendingCall(
+            Vertx vertx,
+            ClientSettings settings,
+            List<Endpoint> endpoints,
+            RetryBudget budget,
+            ApiCall call,
+            Function<HttpClientResponse, Future<T>> bodyReader) {
+        this.vertx = vertx;
+        this.settings = settings;
+        this.endpoints = endpoints;
+        this.budget = budget;
+        this.call = call;
+        this.bodyReader = bodyReader;
+        attemptCounts = new int[endpoints.size()];
+        isInFlight = new boolean[endpoints.size()];
+        lastError = new ApiException(ApiException.UNAVAILABLE, "no replica responded before the timeout");
+    }
+
+    CompletableFuture<T> getResult() {
+        return result;
+    }
+
+    void startCall() {
+        budget.recordRequest();
+        scheduleTimer();
+        startAttempt(Integer.MAX_VALUE);
+    }
+
+    /** Sends to the best idle replica among those with fewer than {@code attemptLimit} attempts, if there is one. */
+    private void startAttempt(int attemptLimit) {
+        int best = -1;
+        for (int index = 0; index < endpoints.size(); index++) {
+            if (!isInFlight[index] && attemptCounts[index] < attemptLimit && (best < 0 || isBetter(index, best))) {
+                best = index;
+            }
+        }
+        if (best >= 0) {
+            sendRequest(best);
+        }
+    }
+
+    private boolean isBetter(int index, int otherIndex) {
+        return attemptCounts[index] == attemptCounts[otherIndex]
+                ? endpoints.get(index).getRank() < endpoints.get(otherIndex).getRank()
+                : attemptCounts[index] < attemptCounts[otherIndex];
+    }
+
+    private void sendRequest(int index) {
+        Endpoint endpoint = endpoints.get(index);
+        attemptCounts[index]++;
+        isInFlight[index] = true;
+        inFlightCount++;
+        Future<HttpClientRequest> connected = endpoint.openRequest(call, call.getResponseTimeoutMs(settings));
+        connected
+                .compose(request -> request.send(call.body()).compose(response -> readResponse(endpoint, response)))
+                .onComplete(outcome -> {
+                    isInFlight[index] = false;
+                    inFlightCount--;
+                    if (outcome.succeeded()) {
+                        vertx.cancelTimer(timerId);
+                        result.complete(outcome.result());
+                    } else {
+                        handleFailure(endpoint, outcome.cause(), connected.succeeded());
+                    }
+                });
+    }
+
+    private Future<T> readResponse(Endpoint endpoint, HttpClientResponse response) {
+        endpoint.recordResponse(response);
+        if (response.statusCode() < 300) {
+            return bodyReader.apply(response);
+        }
+        return response.body()
+                .map(Buffer::getBytes)
+                .compose(body -> Future.failedFuture(ApiException.fromResponse(response.statusCode(), body)));
+    }
+
+    private void handleFailure(Endpoint endpoint, Throwable cause, boolean wasSent) {
+        if (cause instanceof ApiException error) {
+            lastError = error;
+        } else {
+            endpoint.recordFailure();
+            lastError = endpoint.describeFailure(cause);
+        }
+        if (result.isDone()) {
+            return;
+        }
+        if (!lastError.isRetryable() || (wasSent && call.retryPolicy() == RetryPolicy.IF_UNSENT)) {
+            failCall();
+        } else if (lastError.getStatus() != ApiException.OVERLOADED) {
+            // Only untried replicas are tried at once. The timer paces all further attempts.
+            startAttempt(1);
+        }
+    }
+
+    private void scheduleTimer() {
+        long elapsedMs = getElapsedMs();
+        long delayMs = settings.retryDelayMs();
+        if (elapsedMs > BACKOFF_START_MS) {
+            delayMs += ThreadLocalRandom.current().nextLong(Math.min(elapsedMs / 2, MAX_RETRY_DELAY_MS));
+        }
+        timerId = vertx.setTimer(Math.min(delayMs, settings.timeoutMs()), id -> handleTimer());
+    }
+
+    private void handleTimer() {
+        if (result.isDone()) {
+            return;
+        }
+        if (inFlightCount > 0 && call.retryPolicy() != RetryPolicy.HEDGED) {
+            scheduleTimer();
+        } else if (getElapsedMs() >= settings.timeoutMs()) {
+            failCall();
+        } else if (!updateHealthAndDetectOverload() || budget.tryAcquireRetry()) {
+            scheduleTimer();
+            startAttempt(Integer.MAX_VALUE);
+        } else if (inFlightCount > 0) {
+            scheduleTimer();
+        } else {
+            failCall();
+        }
+    }
+
+    /** A replica that answers other requests is overloaded. One that answers none has failed, and is ranked last. */
+    private boolean updateHealthAndDetectOverload() {
+        boolean isOverloaded = lastError.getStatus() == ApiException.OVERLOADED;
+        for (int index = 0; index < endpoints.size(); index++) {
+            if (!isInFlight[index]) {
+                continue;
+            }
+            if (endpoints.get(index).hasRespondedWithin(settings.retryDelayMs())) {
+                isOverloaded = true;
+            } else {
+                endpoints.get(index).recordFailure();
+            }
+        }
+        return isOverloaded;
+    }
+
+    private void failCall() {
+        vertx.cancelTimer(timerId);
+        result.completeExceptionally(lastError);
+    }
+
+    private long getElapsedMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+    }
+}

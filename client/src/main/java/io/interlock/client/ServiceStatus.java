@@ -1,0 +1,23 @@
+package io.interlock.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of {@code GET /v1/status} that clients use. It describes the replica that responded. */
+public record ServiceStatus(
+        String id,
+        String role,
+        @Nullable String leaderId,
+        long term,
+        boolean ready,
+        String detail,
+        long networkVersion,
+        long logTimeMs,
+        int stationCount,
+        int freshStationCount,
+        int outstandingPermitCount,
+        long verificationMismatchCount,
+        List<Member> members) {
+    /** A member of the cluster. Only the leader knows {@code lagEntries}. */
+    public record Member(String replicaId, String address, boolean isVoter, long lagEntries) {}
+}

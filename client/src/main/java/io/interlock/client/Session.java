@@ -1,0 +1,186 @@
+package io.interlock.client;
+
+import static io.interlock.client.Caller.createRequestId;
+import static io.interlock.client.Caller.encodeQuery;
+import static io.interlock.client.Caller.encodeSegment;
+
+import io.interlock.client.ApiCall.RetryPolicy;
+import io.interlock.core.api.Acknowledgement;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.WhatIfRequest;
+import io.interlock.core.api.WhatIfResult;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.schedule.Plan;
+import io.interlock.core.schedule.PlanRequest;
+import io.interlock.core.schedule.Schedule;
+import io.interlock.core.schedule.ScheduleReport;
+import io.interlock.protocol.http.DecisionPage;
+import io.interlock.protocol.http.GridColoring;
+import io.interlock.protocol.http.GridOverview;
+import io.interlock.protocol.http.SearchHit;
+import io.interlock.protocol.http.StationColoring;
+import io.vertx.core.http.HttpMethod;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The operating API for one user. Commands and dispatches take the caller's {@code requestId}, so that the caller can
+ * settle an unknown outcome; the other methods generate one.
+ */
+public final class Session {
+    private final Caller caller;
+
+    Session(Caller caller) {
+        this.caller = caller;
+    }
+
+    public Administration getAdministration() {
+        return new Administration(caller);
+    }
+
+    public CompletableFuture<Decision> submitCommand(Request.Command command) {
+        return caller.postJson("/v1/commands", command, Decision.class);
+    }
+
+    /** Requests a permit, without override or synchronization, under a new {@code requestId}. */
+    public CompletableFuture<Decision> requestPermit(String device, Action action) {
+        return submitCommand(new Request.Command(createRequestId(), device, action, false, null, false));
+    }
+
+    public CompletableFuture<WhatIfResult> previewCommand(WhatIfRequest request) {
+        return caller.postJson("/v1/what-if", request, WhatIfResult.class);
+    }
+
+    public CompletableFuture<Decision> dispatchPermit(Request.Dispatch dispatch) {
+        return caller.postJson(getPermitUri(dispatch.permitId()) + "/dispatch", dispatch, Decision.class);
+    }
+
+    public CompletableFuture<Decision> dispatchPermit(String permitId) {
+        return dispatchPermit(new Request.Dispatch(createRequestId(), permitId));
+    }
+
+    public CompletableFuture<Permit> cancelPermit(String permitId) {
+        return caller.sendAction(HttpMethod.DELETE, getPermitUri(permitId), Permit.class);
+    }
+
+    /** Attests that the drive of an IN_DOUBT permit's device is disabled. The second user's call releases it. */
+    public CompletableFuture<Permit> releasePermit(String permitId, String justification) {
+        Request request = new Request.ReleasePermit(createRequestId(), permitId, justification, true);
+        return caller.postJson(getPermitUri(permitId) + "/release", request, Permit.class);
+    }
+
+    /** Returns an outstanding or ended permit. */
+    public CompletableFuture<Permit> getPermit(String permitId) {
+        return caller.getResource(getPermitUri(permitId), Permit.class);
+    }
+
+    public CompletableFuture<List<Permit>> listOutstandingPermits() {
+        return caller.getList("/v1/permits", Permit[].class);
+    }
+
+    public CompletableFuture<RuleOverride> requestOverride(String decisionId, String justification) {
+        Request request = new Request.RequestOverride(createRequestId(), decisionId, justification);
+        return caller.postJson("/v1/overrides", request, RuleOverride.class);
+    }
+
+    public CompletableFuture<RuleOverride> approveOverride(String overrideId) {
+        return caller.sendAction(
+                HttpMethod.POST, "/v1/overrides/" + encodeSegment(overrideId) + "/approve", RuleOverride.class);
+    }
+
+    public CompletableFuture<List<RuleOverride>> listOverrides() {
+        return caller.getList("/v1/overrides", RuleOverride[].class);
+    }
+
+    public CompletableFuture<Decision> getDecision(String decisionId) {
+        return caller.getResource("/v1/decisions/" + encodeSegment(decisionId), Decision.class);
+    }
+
+    /** Returns one page, newest first. {@code filters} are the query parameters of {@code GET /v1/decisions}. */
+    public CompletableFuture<DecisionPage> searchDecisions(Map<String, String> filters) {
+        return caller.getResource("/v1/decisions" + encodeQuery(filters), DecisionPage.class);
+    }
+
+    /** {@code parameters} are the query parameters of {@code GET /v1/decision-export}. */
+    public CompletableFuture<Void> exportDecisions(Map<String, String> parameters, OutputStream output) {
+        return caller.downloadTo("/v1/decision-export" + encodeQuery(parameters), output);
+    }
+
+    /** Copies the server-sent events of {@code GET /v1/events} to {@code output} until the connection ends. */
+    public CompletableFuture<Void> streamEvents(Map<String, String> parameters, OutputStream output) {
+        return caller.downloadTo("/v1/events" + encodeQuery(parameters), output);
+    }
+
+    public CompletableFuture<Tag> addTag(Request.AddTag request) {
+        RetryPolicy policy = request.requestId() == null ? RetryPolicy.IF_UNSENT : RetryPolicy.HEDGED;
+        return caller.sendJson(HttpMethod.POST, "/v1/tags", request, policy, Tag.class);
+    }
+
+    public CompletableFuture<Tag> joinTag(String tagId) {
+        return caller.sendAction(HttpMethod.POST, "/v1/tags/" + encodeSegment(tagId) + "/join", Tag.class);
+    }
+
+    public CompletableFuture<Tag> removeTag(String tagId) {
+        return caller.sendAction(HttpMethod.DELETE, "/v1/tags/" + encodeSegment(tagId), Tag.class);
+    }
+
+    public CompletableFuture<List<Tag>> listTags() {
+        return caller.getList("/v1/tags", Tag[].class);
+    }
+
+    public CompletableFuture<ScheduleReport> checkSchedule(Schedule schedule) {
+        return caller.sendJson(
+                HttpMethod.POST, "/v1/schedules", schedule, RetryPolicy.AFTER_FAILURE, ScheduleReport.class);
+    }
+
+    public CompletableFuture<Plan> createPlan(PlanRequest request) {
+        return caller.sendJson(HttpMethod.POST, "/v1/plans", request, RetryPolicy.AFTER_FAILURE, Plan.class);
+    }
+
+    public CompletableFuture<GridOverview> getOverview() {
+        return caller.getLargeResource("/v1/stations", GridOverview.class);
+    }
+
+    public CompletableFuture<List<StationLink>> listLinks() {
+        return caller.getList("/v1/links", StationLink[].class);
+    }
+
+    /** Returns the colors, readings and link state of one station. */
+    public CompletableFuture<StationColoring> getStationColoring(String station) {
+        return caller.getResource("/v1/stations/" + encodeSegment(station) + "/coloring", StationColoring.class);
+    }
+
+    public CompletableFuture<GridColoring> getGridColoring() {
+        return caller.getLargeResource("/v1/coloring", GridColoring.class);
+    }
+
+    public CompletableFuture<List<SearchHit>> searchElements(String text) {
+        return caller.getList("/v1/search" + encodeQuery(Map.of("text", text)), SearchHit[].class);
+    }
+
+    public CompletableFuture<ModelDefinition> getModel() {
+        return caller.getLargeResource("/v1/model", ModelDefinition.class);
+    }
+
+    /** Returns the status of any one replica. For a given replica, connect a client to its URL alone. */
+    public CompletableFuture<ServiceStatus> getStatus() {
+        return caller.getResource("/v1/status", ServiceStatus.class);
+    }
+
+    /** Commits an empty log entry, which measures the lower bound of a decision's latency. */
+    public CompletableFuture<Acknowledgement> commitNoOperation() {
+        return caller.postJson("/v1/no-operation", new Request.NoOperation(createRequestId()), Acknowledgement.class);
+    }
+
+    private static String getPermitUri(String permitId) {
+        return "/v1/permits/" + encodeSegment(permitId);
+    }
+}

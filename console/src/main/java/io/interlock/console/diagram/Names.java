@@ -1,0 +1,36 @@
+package io.interlock.console.diagram;
+
+import java.math.BigDecimal;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Shortens names to fit a diagram. The console shows the full name on hover and on selection. */
+final class Names {
+    private static final int MAX_SUFFIX_LENGTH = 7;
+
+    /** The last word, together with a number that follows it. */
+    private static final Pattern SUFFIX = Pattern.compile("[^-_./ ]+([-_./ ]\\d+)?$");
+
+    private Names() {}
+
+    /** Returns the part that distinguishes a device within its bay, such as "Q9" of "132-L1-Q9". */
+    static String getSuffix(String name) {
+        Matcher matcher = SUFFIX.matcher(name);
+        return abbreviate(
+                name.length() > MAX_SUFFIX_LENGTH && matcher.find() ? matcher.group() : name, MAX_SUFFIX_LENGTH);
+    }
+
+    /** Replaces the middle of {@code text} with an ellipsis, because parallel circuits differ at the end. */
+    static String abbreviate(String text, int maxLength) {
+        if (text.codePointCount(0, text.length()) <= maxLength) {
+            return text;
+        }
+        return text.substring(0, text.offsetByCodePoints(0, (maxLength - 1) / 2))
+                + "…"
+                + text.substring(text.offsetByCodePoints(text.length(), -(maxLength / 2)));
+    }
+
+    static String formatVoltage(double nominalKv) {
+        return BigDecimal.valueOf(nominalKv).stripTrailingZeros().toPlainString() + " kV";
+    }
+}

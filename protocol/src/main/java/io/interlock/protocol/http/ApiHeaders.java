@@ -1,0 +1,12 @@
+package io.interlock.protocol.http;
+
+/** Header names and media types of the HTTP API. */
+public final class ApiHeaders {
+    /** The consensus role of the responding replica. Clients prefer the leader, which saves a forwarding hop. */
+    public static final String ROLE = "interlock-role";
+
+    public static final String JSON = "application/json";
+    public static final String CSV = "text/csv";
+
+    private ApiHeaders() {}
+}

@@ -1,0 +1,21 @@
+package io.interlock.protocol.http;
+
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.Tag;
+import io.interlock.core.topology.Reading;
+import io.interlock.core.topology.SectionColor;
+import java.util.List;
+import java.util.Map;
+
+/** Everything that the diagram of a station shows, at one version. Maps are keyed by section id and by point id. */
+public record StationColoring(
+        String station,
+        long networkVersion,
+        String modelHash,
+        StationLink link,
+        Map<String, SectionColor> sections,
+        Map<String, Reading> readings,
+        List<Permit> permits,
+        List<Tag> tags,
+        List<String> sensorsOutOfService) {}

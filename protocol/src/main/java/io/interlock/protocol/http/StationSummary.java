@@ -1,0 +1,20 @@
+package io.interlock.protocol.http;
+
+import io.interlock.core.api.StationLink;
+import java.util.List;
+
+/**
+ * One station in the grid overview.
+ *
+ * @param islands the certainly energized islands in the station, numbered from 1 in order of decreasing size
+ * @param unsuppliedLoadCount the loads that are not certainly energized
+ */
+public record StationSummary(
+        String id,
+        String name,
+        double maxKv,
+        StationLink.Status link,
+        List<Integer> islands,
+        int unknownPointCount,
+        boolean hasEarth,
+        int unsuppliedLoadCount) {}
