@@ -1,0 +1,199 @@
+package io.interlock.archive;
+
+import io.interlock.archive.store.KeyValueStore;
+import io.interlock.archive.store.KeyValueStore.Order;
+import io.interlock.archive.store.KeyValueStore.Row;
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.DecisionPage;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.Receipt;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.Tag;
+import io.interlock.core.state.ArchiveLookup;
+import io.interlock.protocol.codec.BinaryCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Every answered request and its outcome, indexed and hash-chained. Nothing is ever deleted. Thread-safe. */
+public final class Archive implements ArchiveLookup, AutoCloseable {
+    /** The subdirectory of a replica's data directory. */
+    public static final String DIRECTORY_NAME = "archive";
+
+    private final KeyValueStore store;
+    private volatile StoredEntry lastEntry;
+
+    public Archive(KeyValueStore store) {
+        this.store = store;
+        StoreFormat.checkVersion(store, DIRECTORY_NAME);
+        Row lastRow = store.findFirst(Keys.ENTRY.createKey(0), Keys.ENTRY.createKey(Long.MAX_VALUE), Order.DESCENDING);
+        lastEntry = lastRow == null ? StoredEntry.ORIGIN : StoredEntry.fromRow(lastRow);
+    }
+
+    /** Returns the network version of the last entry, or 0. */
+    public long getLastVersion() {
+        return lastEntry.networkVersion();
+    }
+
+    /** Appends {@code entries} atomically, skipping those up to {@link #getLastVersion}. The caller must leave no gap. */
+    public void append(List<ArchiveEntry> entries) {
+        writeEntries(entries, entries.stream().map(BinaryCodec::encode).toList());
+    }
+
+    /** As {@link #append}, for payloads of another archive. Their bytes are kept, and so are their hashes. */
+    public void appendEncoded(List<byte[]> payloads) {
+        writeEntries(
+                payloads.stream()
+                        .map(payload -> BinaryCodec.decode(payload, ArchiveEntry.class))
+                        .toList(),
+                payloads);
+    }
+
+    private synchronized void writeEntries(List<ArchiveEntry> entries, List<byte[]> payloads) {
+        List<Row> rows = new ArrayList<>();
+        StoredEntry previous = lastEntry;
+        for (int index = 0; index < entries.size(); index++) {
+            ArchiveEntry entry = entries.get(index);
+            if (entry.networkVersion() > previous.networkVersion()) {
+                previous = previous.createSuccessor(entry.networkVersion(), payloads.get(index));
+                rows.add(previous.toRow());
+                addIndexRows(entry, rows);
+            }
+        }
+        store.write(rows);
+        lastEntry = previous;
+    }
+
+    private static void addIndexRows(ArchiveEntry entry, List<Row> rows) {
+        byte[] version = Keys.encodeNumber(entry.networkVersion());
+        Receipt receipt = entry.receipt();
+        String requestId = receipt == null ? null : receipt.submission().request().requestId();
+if (receipt != null && requestId != null) {
+            rows.add(new Row(Keys.RECEIPT.createKey(receipt.submission().user(), requestId), version));
+        }
+        for (Resource resource : entry.listResources()) {
+            String id = getId(resource);
+if (id != null) {
+                rows.add(new Row(Keys.RESOURCE.createKey(id), version));
+            }
+            if (resource instanceof Decision decision) {
+                DecisionIndex.createKeys(decision, entry.networkVersion())
+                        .forEach(key -> rows.add(new Row(key, new byte[0])));
+            }
+        }
+    }
+
+    /** Ids are unique across resource types. */
+    private static @Nullable String getId(Resource resource) {
+        return switch (resource) {
+            case Decision decision -> decision.decisionId();
+            case Permit permit -> permit.id();
+            case RuleOverride override -> override.id();
+            case Tag tag -> tag.id();
+            case AdminChange change -> change.id();
+            default -> null;
+        };
+    }
+
+    /** Returns the first request with this idempotency key, and its reply. */
+    public @Nullable Receipt findReceipt(String user, String requestId) {
+        StoredEntry entry = findIndexedEntry(Keys.RECEIPT.createKey(user, requestId));
+        return entry == null ? null : entry.decodeEntry().receipt();
+    }
+
+    /** Returns the last value of a decision, permit, override, tag or administrative change. */
+    public <T extends Resource> @Nullable T findResource(Class<T> type, String id) {
+        StoredEntry entry = findLastChange(id);
+        return entry == null
+                ? null
+                : entry.decodeEntry().listResources().reversed().stream()
+                        .filter(resource -> type.isInstance(resource) && id.equals(getId(resource)))
+                        .map(type::cast)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    /** Returns the entry that last changed the resource {@code id}. */
+    public @Nullable StoredEntry findLastChange(String id) {
+        return findIndexedEntry(Keys.RESOURCE.createKey(id));
+    }
+
+    @Override
+    public @Nullable Decision findDecision(String decisionId) {
+        return findResource(Decision.class, decisionId);
+    }
+
+    @Override
+    public @Nullable Permit findEndedPermit(String permitId) {
+        Permit permit = findResource(Permit.class, permitId);
+        return permit == null || permit.state().isOutstanding() ? null : permit;
+    }
+
+    public DecisionPage searchDecisions(DecisionQuery query) {
+        return DecisionIndex.searchDecisions(store, query, version ->
+                (Decision) getEntry(version).decodeEntry().listResources().getLast());
+    }
+
+    /** Returns about {@code maxBytes} of the payloads after {@code afterVersion}, for {@link #appendEncoded} on a peer. */
+    public List<byte[]> readEncoded(long afterVersion, int maxBytes) {
+        List<byte[]> payloads = new ArrayList<>();
+        long[] byteCount = {0};
+        scanEntries(afterVersion, entry -> {
+            payloads.add(entry.payload());
+            byteCount[0] += entry.payload().length;
+            return byteCount[0] < maxBytes;
+        });
+        return payloads;
+    }
+
+    /** Visits the entries after {@code afterVersion} in order, while {@code visitor} returns true. */
+    public void scanEntries(long afterVersion, Predicate<StoredEntry> visitor) {
+        store.scan(
+                Keys.ENTRY.createKey(afterVersion + 1),
+                Keys.ENTRY.createKey(Long.MAX_VALUE),
+                Order.ASCENDING,
+                row -> visitor.test(StoredEntry.fromRow(row)));
+    }
+
+    /** Checks every link of the hash chain, and returns the last hash. */
+    public String verifyHashChain() {
+        StoredEntry[] previous = {StoredEntry.ORIGIN};
+        scanEntries(0, entry -> {
+            if (!entry.isSuccessorOf(previous[0])) {
+                throw new InvalidInputException(
+                        "the hash chain of the archive breaks at network version " + entry.networkVersion());
+            }
+            previous[0] = entry;
+            return true;
+        });
+        return previous[0].formatHash();
+    }
+
+    private @Nullable StoredEntry findIndexedEntry(byte[] indexKey) {
+        byte[] version = store.get(indexKey);
+        return version == null ? null : getEntry(Keys.readNumber(version, 0));
+    }
+
+    private StoredEntry getEntry(long networkVersion) {
+        byte[] key = Keys.ENTRY.createKey(networkVersion);
+        return StoredEntry.fromRow(new Row(
+                key,
+                Objects.requireNonNull(
+                        store.get(key), () -> "the archive lacks indexed network version " + networkVersion)));
+    }
+
+    /** Makes all appended entries durable. The log must not be compacted past them before this returns. */
+    public void sync() {
+        store.sync();
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}

@@ -1,0 +1,116 @@
+package io.interlock.archive;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.DecisionPage;
+import io.interlock.core.api.Permit;
+import io.interlock.core.rules.Reason;
+import io.interlock.protocol.codec.Json;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.QuoteMode;
+import org.jspecify.annotations.Nullable;
+
+/** The export formats of decisions. Each decision comes with the last state of its permit and its hash in the chain. */
+public enum DecisionExport {
+    JSONL {
+        @Override
+        String formatHeader() {
+            return "";
+        }
+
+        @Override
+        String formatDecision(Decision decision, @Nullable String permitState, String hash) {
+            ObjectNode line = Json.getMapper().valueToTree(decision);
+            return line.put("permitState", permitState).put("hash", hash) + "\n";
+        }
+    },
+    CSV {
+        /** The byte order mark makes spreadsheets read the file as UTF-8. */
+        @Override
+        String formatHeader() {
+            return "\uFEFF"
+                    + formatCsvRow(
+                            "decisionId",
+                            "time",
+                            "networkVersion",
+                            "user",
+                            "requestId",
+                            "station",
+                            "device",
+                            "action",
+                            "outcome",
+                            "permitId",
+                            "permitState",
+                            "reasonCodes",
+                            "reasons",
+                            "notes",
+                            "hash");
+        }
+
+        @Override
+        String formatDecision(Decision decision, @Nullable String permitState, String hash) {
+            return formatCsvRow(
+                    decision.decisionId(),
+                    Instant.ofEpochMilli(decision.wallTimeMs()),
+                    decision.networkVersion(),
+                    decision.user(),
+                    decision.requestId(),
+                    decision.station(),
+                    decision.device(),
+                    decision.action(),
+                    decision.outcome(),
+                    decision.permitId(),
+                    permitState,
+                    decision.reasons().stream()
+                            .map(reason -> reason.code().name())
+                            .collect(Collectors.joining(" ")),
+                    decision.reasons().stream().map(Reason::message).collect(Collectors.joining(" ")),
+                    String.join(" ", decision.notes()),
+                    hash);
+        }
+    };
+
+    private static final CSVFormat CSV_FORMAT =
+            CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
+    private static final Pattern FORMULA_START = Pattern.compile("\\s*[=+@-]");
+
+    abstract String formatHeader();
+
+    abstract String formatDecision(Decision decision, @Nullable String permitState, String hash);
+
+    /** Writes every page of {@code query} to {@code output}, holding one page in memory. */
+    public void writeDecisions(Archive archive, DecisionQuery query, OutputStream output) throws IOException {
+        output.write(formatHeader().getBytes(StandardCharsets.UTF_8));
+        for (DecisionQuery next = query; next != null; ) {
+            DecisionPage page = archive.searchDecisions(next);
+            for (Decision decision : page.decisions()) {
+                Permit permit =
+                        decision.permitId() == null ? null : archive.findResource(Permit.class, decision.permitId());
+                String hash = Objects.requireNonNull(archive.findLastChange(decision.decisionId()))
+                        .formatHash();
+                output.write(formatDecision(
+                                decision, permit == null ? null : permit.state().name(), hash)
+                        .getBytes(StandardCharsets.UTF_8));
+            }
+            next = page.nextCursor() == null ? null : query.withCursor(page.nextCursor());
+        }
+        output.flush();
+    }
+
+    /** An apostrophe keeps a spreadsheet from evaluating a cell that starts like a formula. */
+    private static String formatCsvRow(@Nullable Object... cells) {
+        return CSV_FORMAT.format(Arrays.stream(cells)
+                        .map(cell -> Objects.toString(cell, ""))
+                        .map(text -> FORMULA_START.matcher(text).lookingAt() ? "'" + text : text)
+                        .toArray())
+                + "\r\n";
+    }
+}

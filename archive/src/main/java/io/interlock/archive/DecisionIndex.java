@@ -1,0 +1,77 @@
+package io.interlock.archive;
+
+import io.interlock.archive.store.KeyValueStore;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.DecisionPage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+
+/** The indexes of decisions by time, user, station and device. Each key ends with wall time and network version. */
+final class DecisionIndex {
+    /** Bounds the work for one page when few decisions match. */
+    private static final int MAX_SCANNED_ROWS = 10_000;
+
+    private DecisionIndex() {}
+
+    static List<byte[]> createKeys(Decision decision, long networkVersion) {
+        return Stream.of(
+                        Keys.DECISION_BY_TIME.createKey(),
+                        Keys.DECISION_BY_USER.createKey(decision.user()),
+                        Keys.DECISION_BY_STATION.createKey(decision.station()),
+                        Keys.DECISION_BY_DEVICE.createKey(decision.device()))
+                .map(prefix -> Keys.appendNumber(appendTime(prefix, decision.wallTimeMs()), networkVersion))
+                .toList();
+    }
+
+    static DecisionPage searchDecisions(
+            KeyValueStore store, DecisionQuery query, LongFunction<Decision> decisionLoader) {
+        byte[] prefix = selectPrefix(query);
+        byte[] lowKey = appendTime(prefix, Objects.requireNonNullElse(query.fromTimeMs(), 0L));
+        byte[] highKey = appendTime(prefix, Objects.requireNonNullElse(query.toTimeMs(), Long.MAX_VALUE));
+        if (query.cursor() != null) {
+            byte[] suffix = HexFormat.of().parseHex(query.cursor());
+            byte[] cursorKey = ByteBuffer.allocate(prefix.length + suffix.length)
+                    .put(prefix)
+                    .put(suffix)
+                    .array();
+            highKey = Arrays.compareUnsigned(cursorKey, highKey) < 0 ? cursorKey : highKey;
+        }
+        List<Decision> decisions = new ArrayList<>();
+        List<byte[]> scannedKeys = new ArrayList<>();
+        if (Arrays.compareUnsigned(lowKey, highKey) < 0) {
+            store.scan(lowKey, highKey, KeyValueStore.Order.DESCENDING, row -> {
+                scannedKeys.add(row.key());
+                Decision decision = decisionLoader.apply(Keys.readNumber(row.key(), 0));
+                if (query.matchesFilters(decision)) {
+                    decisions.add(decision);
+                }
+                return decisions.size() < query.limit() && scannedKeys.size() < MAX_SCANNED_ROWS;
+            });
+        }
+        if (decisions.size() < query.limit() && scannedKeys.size() < MAX_SCANNED_ROWS) {
+            return new DecisionPage(decisions, null);
+        }
+        byte[] lastKey = scannedKeys.getLast();
+        return new DecisionPage(decisions, HexFormat.of().formatHex(lastKey, prefix.length, lastKey.length));
+    }
+
+    private static byte[] selectPrefix(DecisionQuery query) {
+        if (query.device() != null) {
+            return Keys.DECISION_BY_DEVICE.createKey(query.device());
+        }
+        if (query.station() != null) {
+            return Keys.DECISION_BY_STATION.createKey(query.station());
+        }
+        return query.user() != null ? Keys.DECISION_BY_USER.createKey(query.user()) : Keys.DECISION_BY_TIME.createKey();
+    }
+
+    private static byte[] appendTime(byte[] prefix, long timeMs) {
+        return Keys.appendNumber(prefix, Math.max(0, timeMs));
+    }
+}
