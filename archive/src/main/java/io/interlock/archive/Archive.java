@@ -72,13 +72,14 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     private static void addIndexRows(ArchiveEntry entry, List<Row> rows) {
         byte[] version = Keys.encodeNumber(entry.networkVersion());
         Receipt receipt = entry.receipt();
-        String requestId = receipt == null ? null : receipt.submission().request().requestId();
-if (receipt != null && requestId != null) {
+        String requestId =
+                receipt == null ? null : receipt.submission().request().requestId();
+        if (receipt != null && requestId != null) {
             rows.add(new Row(Keys.RECEIPT.createKey(receipt.submission().user(), requestId), version));
         }
         for (Resource resource : entry.listResources()) {
             String id = getId(resource);
-if (id != null) {
+            if (id != null) {
                 rows.add(new Row(Keys.RESOURCE.createKey(id), version));
             }
             if (resource instanceof Decision decision) {
