@@ -33,7 +33,7 @@ public enum DecisionExport {
         }
     },
     CSV {
-        /** The byte order mark makes spreadsheets read the file as UTF-8. */
+        // The byte order mark makes spreadsheets read the file as UTF-8.
         @Override
         String formatHeader() {
             return "\uFEFF"
