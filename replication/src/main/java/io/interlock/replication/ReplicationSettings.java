@@ -1,5 +1,6 @@
 package io.interlock.replication;
 
+import io.interlock.transport.Addresses;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +24,8 @@ public record ReplicationSettings(
     public static final int DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 50_000;
 
     public ReplicationSettings {
+        checkMember(replicaId, listenAddress);
+        seedAddresses.forEach(ReplicationSettings::checkMember);
         checkRange("leaderTimeoutMs", leaderTimeoutMs, 20, 60_000);
         checkRange("snapshotIntervalEntries", snapshotIntervalEntries, 10, 1_000_000);
         seedAddresses = Collections.unmodifiableMap(new TreeMap<>(seedAddresses));
@@ -32,6 +35,13 @@ public record ReplicationSettings(
     public static ReplicationSettings of(String replicaId, String listenAddress, Map<String, String> seedAddresses) {
         return new ReplicationSettings(
                 replicaId, listenAddress, seedAddresses, DEFAULT_LEADER_TIMEOUT_MS, DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code replicaId} and {@code address} can name a member. */
+    public static void checkMember(String replicaId, String address) {
+        checkRange("the length of replicaId", replicaId.length(), 1, 256);
+        checkRange("the length of address", address.length(), 1, 512);
+        Addresses.parse(address);
     }
 
     private static void checkRange(String name, int value, int minimum, int maximum) {

@@ -1,0 +1,115 @@
+package io.interlock.replication;
+
+import io.interlock.replication.consensus.RaftReplicatedLog;
+import io.interlock.replication.model.ClusterState;
+import io.interlock.replication.model.CorruptDataException;
+import io.interlock.replication.model.Entry;
+import io.interlock.replication.model.HardState;
+import io.interlock.replication.model.MemberId;
+import io.interlock.replication.model.Membership;
+import io.interlock.replication.model.Snapshot;
+import io.interlock.replication.storage.LogWriter;
+import io.interlock.replication.storage.SnapshotStore;
+import io.interlock.replication.storage.Storage;
+import io.interlock.replication.storage.StorageTask;
+import io.interlock.replication.storage.StoredState;
+import io.interlock.replication.storage.WriteBatch;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Creates replicated logs, and performs the administration that needs a stopped replica. */
+public final class ReplicatedLogs {
+    private static final long BOOTSTRAP_INDEX = 1;
+    private static final int BOOTSTRAP_TERM = 1;
+
+    private ReplicatedLogs() {}
+
+    /** Returns a log that is not started yet. On empty storage it joins an existing cluster, and never creates one. */
+    public static ReplicatedLog create(ReplicationSettings settings, ReplicationEnvironment environment) {
+        return new RaftReplicatedLog(settings, environment);
+    }
+
+    /**
+     * Formats the empty {@code storage} of one of the first members of a cluster. Call it once for each of them, with
+     * the same {@code incarnation}, {@code addresses} and {@code initialSnapshot}.
+     *
+     * @param incarnation positive, and greater than that of any cluster that this one replaces
+     * @param addresses {@code host:port} by replica id
+     * @param initialSnapshot the application's state at index 1, or null to start empty
+     * @throws UncheckedIOException if {@code storage} fails, is in use or already holds a log
+     */
+    public static void bootstrap(
+            Storage storage,
+            String replicaId,
+            long incarnation,
+            Map<String, String> addresses,
+            byte @Nullable [] initialSnapshot) {
+        addresses.forEach(ReplicationSettings::checkMember);
+        checkIncarnation(incarnation, HardState.NO_INCARNATION);
+        if (!addresses.containsKey(replicaId)) {
+            throw new IllegalArgumentException("replicaId " + replicaId + " is not one of " + addresses.keySet());
+        }
+        List<MemberId> voters = addresses.keySet().stream()
+                .sorted()
+                .map(id -> new MemberId(id, MemberId.INITIAL_DISK_ID))
+                .toList();
+        ClusterState cluster = new ClusterState(new Membership(voters, List.of()), addresses, Map.of());
+        HardState hardState =
+                new HardState(new MemberId(replicaId, MemberId.INITIAL_DISK_ID), incarnation, BOOTSTRAP_TERM, null);
+        runLocked(storage, () -> {
+            if (StoredState.readFrom(storage) != null) {
+                throw new IOException(storage + " already holds a log");
+            }
+            new SnapshotStore(storage)
+                    .saveSnapshot(new Snapshot(BOOTSTRAP_INDEX, BOOTSTRAP_TERM, cluster, new byte[0], initialSnapshot));
+            StoredState.createEmpty(hardState).openWriter(storage).close();
+        });
+    }
+
+    /**
+     * Makes the stopped replica in {@code storage} the only voter of a new incarnation, which commits its whole log.
+     * Entries that only other replicas hold are lost. The others rejoin by themselves once started with empty storage.
+     *
+     * @throws UncheckedIOException if {@code storage} fails, is in use or holds no valid log
+     */
+    public static void forceRecovery(Storage storage, long newIncarnation) {
+        runLocked(storage, () -> {
+            StoredState stored = StoredState.readFrom(storage);
+            if (stored == null || stored.getSnapshot().index() == 0) {
+                throw new IOException(storage + " holds no log to recover from");
+            }
+            HardState hardState = stored.getHardState();
+            checkIncarnation(newIncarnation, hardState.incarnation());
+            int term = hardState.term() + 1;
+            long index = stored.getSnapshot().index() + stored.getEntries().size() + 1;
+            WriteBatch batch = new WriteBatch();
+            batch.addHardState(hardState.withIncarnation(newIncarnation).withVote(term, hardState.self()));
+            batch.addEntry(new Entry(index, term, new Membership(List.of(hardState.self()), List.of())));
+            try (LogWriter writer = stored.openWriter(storage)) {
+                writer.writeBatch(batch);
+            }
+        });
+    }
+
+    private static void checkIncarnation(long incarnation, long previousIncarnation) {
+        if (incarnation <= previousIncarnation) {
+            throw new IllegalArgumentException(
+                    "incarnation must be greater than " + previousIncarnation + ", but is " + incarnation);
+        }
+    }
+
+    private static void runLocked(Storage storage, StorageTask task) {
+        try (Closeable unused = storage.acquireLock()) {
+            task.run();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure.getMessage(), failure);
+        } catch (CorruptDataException corruption) {
+            throw new UncheckedIOException(
+                    "the log in " + storage + " is corrupt: " + corruption.getMessage(), new IOException(corruption));
+        }
+    }
+}

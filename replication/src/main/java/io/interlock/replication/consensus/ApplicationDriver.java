@@ -1,0 +1,222 @@
+package io.interlock.replication.consensus;
+
+import io.interlock.replication.LogListener;
+import io.interlock.replication.model.ClusterState;
+import io.interlock.replication.model.Entry;
+import io.interlock.replication.model.Operation;
+import io.interlock.replication.model.Snapshot;
+import io.interlock.replication.raft.CommittedEntry;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the {@link LogListener} on the application loop. Its methods are thread-safe, and its state belongs to that
+ * loop. Entries wait here while the application installs a snapshot, so consensus never waits for the application.
+ */
+final class ApplicationDriver {
+    private final Executor loop;
+    private final LogListener listener;
+    private final FailureHandler failures;
+    private final BiConsumer<Snapshot, Runnable> snapshotSaver;
+    private final Queue<Runnable> pendingSteps = new ArrayDeque<>();
+    private final NavigableMap<Long, List<CompletableFuture<Void>>> readBarriers = new TreeMap<>();
+    private final AtomicLong backlogBytes = new AtomicLong();
+    private ByteArrayOutputStream partialEntry = new ByteArrayOutputStream();
+    private int appliedTerm;
+    /** The term that this replica leads and has not announced yet, or 0. */
+    private int unannouncedLeaderTerm;
+
+    private boolean isSnapshotDue;
+    private boolean isTakingSnapshot;
+    private volatile boolean isInstalling;
+    private volatile long appliedIndex;
+    private volatile ClusterState appliedCluster = Snapshot.EMPTY.cluster();
+
+    /** Creates a driver. {@code snapshotSaver} stores a snapshot and then runs the callback, on any thread. */
+    ApplicationDriver(
+            Executor loop,
+            LogListener listener,
+            FailureHandler failures,
+            BiConsumer<Snapshot, Runnable> snapshotSaver) {
+        this.loop = task -> loop.execute(() -> failures.runGuarded("the application failed", task));
+        this.listener = listener;
+        this.failures = failures;
+        this.snapshotSaver = snapshotSaver;
+    }
+
+    long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    ClusterState getAppliedCluster() {
+        return appliedCluster;
+    }
+
+    boolean isInstalling() {
+        return isInstalling;
+    }
+
+    /** Returns the size of the committed entries that the application has not processed. */
+    long getBacklogBytes() {
+        return backlogBytes.get();
+    }
+
+    void deliverEntries(List<CommittedEntry> entries) {
+        long byteCount = sumBytes(entries);
+        backlogBytes.addAndGet(byteCount);
+        enqueueStep(() -> {
+            entries.forEach(this::applyEntry);
+            backlogBytes.addAndGet(-byteCount);
+        });
+    }
+
+    void deliverSnapshot(Snapshot snapshot) {
+        enqueueStep(() -> {
+            byte[] state = snapshot.applicationState();
+            isInstalling = true;
+            CompletableFuture<Void> installation = state == null
+                    ? CompletableFuture.completedFuture(null)
+                    : listener.installSnapshot(snapshot.index(), state);
+            runAfter(
+                    installation,
+                    "cannot install the snapshot at index " + snapshot.index(),
+                    ignored -> completeInstallation(snapshot));
+        });
+    }
+
+    void deliverLeaderChange(int term, @Nullable String leaderId, boolean isLeader) {
+        loop.execute(() -> {
+            unannouncedLeaderTerm = isLeader ? term : 0;
+            listener.onLeaderChange(term, leaderId);
+        });
+    }
+
+    void deliverMessage(String senderId, byte[] payload) {
+        backlogBytes.addAndGet(payload.length);
+        loop.execute(() -> {
+            backlogBytes.addAndGet(-payload.length);
+            listener.onMessage(senderId, payload);
+        });
+    }
+
+    /** Completes {@code barrier} once the application has processed {@code index}. */
+    void completeWhenApplied(long index, CompletableFuture<Void> barrier) {
+        loop.execute(() -> {
+            readBarriers.computeIfAbsent(index, key -> new ArrayList<>()).add(barrier);
+            completeReadBarriers();
+        });
+    }
+
+    private void enqueueStep(Runnable step) {
+        loop.execute(() -> {
+            pendingSteps.add(step);
+            runPendingSteps();
+        });
+    }
+
+    private void runPendingSteps() {
+        while (!isInstalling && !pendingSteps.isEmpty()) {
+            pendingSteps.remove().run();
+        }
+        completeReadBarriers();
+    }
+
+    private void applyEntry(CommittedEntry committed) {
+        Entry entry = committed.entry();
+        if (entry.term() != appliedTerm) {
+            partialEntry = new ByteArrayOutputStream(); // The previous leader did not commit the remaining fragments.
+        }
+        if (entry.operation() instanceof Operation.Data data) {
+            applyFragment(entry, data);
+        }
+        setApplied(entry.index(), entry.term(), committed.cluster());
+        isSnapshotDue |= committed.isSnapshotDue();
+        takeSnapshotIfDue();
+        if (entry.term() == unannouncedLeaderTerm) {
+            unannouncedLeaderTerm = 0;
+            listener.onLeaderReady(entry.term());
+        }
+    }
+
+    private void applyFragment(Entry entry, Operation.Data data) {
+        if (data.isLastFragment() && partialEntry.size() == 0) {
+            listener.onCommit(entry.index(), entry.term(), data.bytes());
+            return;
+        }
+        partialEntry.writeBytes(data.bytes());
+        if (data.isLastFragment()) {
+            byte[] payload = partialEntry.toByteArray();
+            partialEntry = new ByteArrayOutputStream();
+            listener.onCommit(entry.index(), entry.term(), payload);
+        }
+    }
+
+    private void completeInstallation(Snapshot snapshot) {
+        partialEntry = new ByteArrayOutputStream();
+        partialEntry.writeBytes(snapshot.partialEntry());
+        setApplied(snapshot.index(), snapshot.term(), snapshot.cluster());
+        isSnapshotDue = false;
+        isInstalling = false;
+        runPendingSteps();
+    }
+
+    private void setApplied(long index, int term, ClusterState cluster) {
+        appliedIndex = index;
+        appliedTerm = term;
+        appliedCluster = cluster;
+    }
+
+    private void takeSnapshotIfDue() {
+        if (!isSnapshotDue || isTakingSnapshot || isInstalling) {
+            return;
+        }
+        isSnapshotDue = false;
+        isTakingSnapshot = true;
+        Snapshot header = new Snapshot(appliedIndex, appliedTerm, appliedCluster, partialEntry.toByteArray(), null);
+        runAfter(
+                listener.takeSnapshot(header.index()),
+                "cannot take a snapshot at index " + header.index(),
+                state -> snapshotSaver.accept(
+                        header.withApplicationState(state), () -> loop.execute(this::onSnapshotSaved)));
+    }
+
+    private void onSnapshotSaved() {
+        isTakingSnapshot = false;
+        takeSnapshotIfDue();
+    }
+
+    private void completeReadBarriers() {
+        while (!isInstalling && !readBarriers.isEmpty() && readBarriers.firstKey() <= appliedIndex) {
+            readBarriers.pollFirstEntry().getValue().forEach(barrier -> barrier.complete(null));
+        }
+    }
+
+    private <T> void runAfter(CompletableFuture<T> future, String failureMessage, Consumer<T> continuation) {
+        var unused = future.whenComplete((value, failure) -> {
+            if (failure == null) {
+                loop.execute(() -> continuation.accept(value));
+            } else {
+                failures.reportFailure(failureMessage, failure);
+            }
+        });
+    }
+
+    private static long sumBytes(List<CommittedEntry> entries) {
+        long byteCount = 0;
+        for (CommittedEntry committed : entries) {
+            byteCount += committed.entry().estimateBytes();
+        }
+        return byteCount;
+    }
+}

@@ -1,0 +1,337 @@
+package io.interlock.replication.consensus;
+
+import io.interlock.replication.LogListener;
+import io.interlock.replication.ReplicatedLog;
+import io.interlock.replication.ReplicationEnvironment;
+import io.interlock.replication.ReplicationException;
+import io.interlock.replication.ReplicationSettings;
+import io.interlock.replication.ReplicationStatus;
+import io.interlock.replication.model.HardState;
+import io.interlock.replication.model.MemberId;
+import io.interlock.replication.model.Operation;
+import io.interlock.replication.model.Snapshot;
+import io.interlock.replication.peer.PayloadKind;
+import io.interlock.replication.peer.Peer;
+import io.interlock.replication.peer.PeerListener;
+import io.interlock.replication.peer.PeerMessage;
+import io.interlock.replication.peer.PeerMessage.Append;
+import io.interlock.replication.peer.PeerMessage.AppendAccepted;
+import io.interlock.replication.peer.PeerMessage.AppendRejected;
+import io.interlock.replication.peer.PeerMessage.PeerState;
+import io.interlock.replication.peer.PeerMessage.ReadIndexRequest;
+import io.interlock.replication.peer.PeerMessage.ReadIndexResponse;
+import io.interlock.replication.peer.PeerMessage.RequestVote;
+import io.interlock.replication.peer.PeerMessage.StartElection;
+import io.interlock.replication.peer.PeerMessage.Vote;
+import io.interlock.replication.peer.PeerNetwork;
+import io.interlock.replication.peer.Ticks;
+import io.interlock.replication.raft.CommittedEntry;
+import io.interlock.replication.raft.RaftCore;
+import io.interlock.replication.storage.GroupCommitLog;
+import io.interlock.replication.storage.OpenStorage;
+import io.interlock.replication.storage.StorageTask;
+import io.interlock.replication.storage.StoredState;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.EventLoop;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running replica on its consensus loop. It routes each event to the component that handles it. Output is batched:
+ * one flush after all the events that are ready writes the log, sends entries and delivers commits.
+ */
+final class ConsensusNode implements PeerListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConsensusNode.class);
+    private static final String FAILURE_CONTEXT = "consensus failed";
+
+    /** A follower accepts no entries while more than this waits for its disk and its application. */
+    private static final long MAX_BACKLOG_BYTES = 128 << 20;
+
+    private final EventLoop loop;
+    private final FailureHandler failures;
+    private final long bootNonce;
+    private final GroupCommitLog durableLog;
+    private final RaftCore raft;
+    private final PeerNetwork network;
+    private final Quorums quorums;
+    private final Elections elections;
+    private final ReadIndexes readIndexes;
+    private final SnapshotTransfers snapshots;
+    private final ApplicationDriver application;
+    private final StatusReporter statusReporter;
+
+    private Cancellable ticker = () -> {};
+    private @Nullable Leadership leadership;
+    private int announcedTerm;
+    private @Nullable MemberId announcedLeader;
+    private boolean isFlushScheduled;
+    private long tickCount;
+    private volatile ReplicationStatus status;
+
+    ConsensusNode(
+            ReplicationSettings settings,
+            ReplicationEnvironment environment,
+            StoredState stored,
+            OpenStorage storage,
+            LogListener listener,
+            FailureHandler failures) {
+        this.loop = environment.consensusLoop();
+        this.failures = failures;
+        this.bootNonce = environment.random().nextLong();
+        Consumer<Throwable> storageFailureHandler =
+                failure -> failures.reportFailure("the storage " + environment.storage() + " failed", failure);
+        durableLog = new GroupCommitLog(
+                storage.logWriter(),
+                stored.getHardState(),
+                this::submitEvent,
+                environment.logExecutor(),
+                environment.backgroundExecutor(),
+                storageFailureHandler);
+        raft = new RaftCore(
+                stored,
+                durableLog,
+                settings.snapshotIntervalEntries(),
+                new Operation.ConfirmBoot(settings.replicaId(), bootNonce));
+        network = new PeerNetwork(settings, environment, durableLog::getHardState, bootNonce, this);
+        quorums = new Quorums(raft, network);
+        elections = new Elections(raft, durableLog, quorums, environment.random());
+        readIndexes = new ReadIndexes(raft, network);
+        snapshots = new SnapshotTransfers(
+                storage.snapshotStore(),
+                storage.logWriter(),
+                stored.getSnapshot().index(),
+                this::submitEvent,
+                task -> StorageTask.submit(environment.backgroundExecutor(), storageFailureHandler, task));
+        application = new ApplicationDriver(environment.applicationLoop(), listener, failures, snapshots::saveSnapshot);
+        statusReporter = new StatusReporter(raft, durableLog, network, quorums, application, snapshots);
+        status = statusReporter.createStatus(null);
+    }
+
+    void start(Snapshot snapshot, long tickPeriodNs) {
+        application.deliverSnapshot(snapshot);
+        network.start();
+        ticker = loop.schedulePeriodically(tickPeriodNs, () -> handleEvent(this::onTick));
+    }
+
+    void stop() {
+        ticker.cancel();
+        network.stop();
+    }
+
+    /** Returns the status at the last tick or leader change. Thread-safe. */
+    ReplicationStatus getStatus() {
+        return status;
+    }
+
+    /** Runs {@code event}, reacts to a change of leader that it caused, and schedules a flush. */
+    void handleEvent(Runnable event) {
+        failures.runGuarded(FAILURE_CONTEXT, () -> {
+            event.run();
+            updateLeadership();
+            if (!isFlushScheduled) {
+                isFlushScheduled = true;
+                loop.execute(() -> failures.runGuarded(FAILURE_CONTEXT, this::flush));
+            }
+        });
+    }
+
+    void appendPayload(long term, byte[] payload) {
+        if (leadership != null && term == raft.getTerm()) {
+            leadership.appendPayload(payload);
+        }
+    }
+
+    void sendPayload(String replicaId, byte[] payload) {
+        Peer peer = network.findReplica(replicaId);
+        if (peer != null) {
+            peer.sendPayload(PayloadKind.APPLICATION_MESSAGE, payload);
+        } else if (replicaId.equals(raft.getSelf().replicaId())) {
+            application.deliverMessage(replicaId, payload);
+        }
+    }
+
+    void awaitReadBarrier(CompletableFuture<Void> barrier) {
+        if (!raft.isLeader() && !status.isReady()) {
+            throw new ReplicationException(
+                    ReplicationException.Kind.UNAVAILABLE, "the replica is not ready: " + status.detail());
+        }
+        readIndexes.requestIndex(
+                index -> application.completeWhenApplied(index, barrier), barrier::completeExceptionally);
+    }
+
+    void changeMember(Operation.SetAddress change, CompletableFuture<Void> result) {
+        if (leadership == null) {
+            throw new ReplicationException(
+                    ReplicationException.Kind.NOT_LEADER, raft.getSelf().replicaId() + " is not the leader");
+        }
+        leadership.changeMember(change, result);
+    }
+
+    void transferLeadership(CompletableFuture<Void> result) {
+        if (leadership == null) {
+            result.complete(null);
+        } else {
+            leadership.startTransfer(result);
+        }
+    }
+
+    @Override
+    public void onPeerOpen(Peer peer) {
+        handleEvent(() -> peer.sendMessage(createPeerState()));
+    }
+
+    /** The kernel closes the connections of a killed process at once, which saves the whole leader timeout. */
+    @Override
+    public void onPeerClose(Peer peer) {
+        if (peer.getMemberId().equals(raft.getLeader())) {
+            handleEvent(() -> elections.onLeaderLost("its connection closed"));
+        }
+    }
+
+    @Override
+    public void onMessage(Peer peer, PeerMessage message) {
+        handleEvent(() -> dispatchMessage(peer, message));
+    }
+
+    @Override
+    public void onPayload(Peer peer, PayloadKind kind, byte[] payload) {
+        if (kind == PayloadKind.SNAPSHOT) {
+            if (!application.isInstalling()) {
+                snapshots.receiveSnapshot(payload, this::installSnapshot);
+            }
+        } else if (application.getBacklogBytes() < MAX_BACKLOG_BYTES + ReplicatedLog.MAX_PAYLOAD_BYTES) {
+            application.deliverMessage(peer.getMemberId().replicaId(), payload);
+        }
+    }
+
+    @Override
+    public void onLaterIncarnation(String replicaId, long incarnation) {
+        HardState state = durableLog.getHardState();
+        if (state.incarnation() == HardState.NO_INCARNATION) {
+            handleEvent(() -> durableLog.setHardState(state.withIncarnation(incarnation)));
+        } else {
+            failures.reportFailure(
+                    "the cluster was restored or forcibly recovered",
+                    new IllegalStateException("replica " + replicaId + " has incarnation " + incarnation
+                            + ", but this log has " + state.incarnation()
+                            + "; move the data directory of this replica away and start it again"));
+        }
+    }
+
+    private void submitEvent(Runnable event) {
+        loop.execute(() -> handleEvent(event));
+    }
+
+    private void dispatchMessage(Peer peer, PeerMessage message) {
+        switch (message) {
+            case PeerState state -> onPeerState(peer, state);
+            case Append append -> onAppend(peer, append);
+            case AppendAccepted accepted -> withShipper(shipper -> shipper.onAccepted(peer, accepted));
+            case AppendRejected rejected -> withShipper(shipper -> shipper.onRejected(peer, rejected));
+            case RequestVote request -> elections.onVoteRequest(peer, request);
+            case Vote vote -> elections.onVote(peer, vote);
+            case StartElection request -> elections.onStartElection(peer, request);
+            case ReadIndexRequest request -> readIndexes.answerRequest(request.requestId(), peer::sendMessage);
+            case ReadIndexResponse response -> readIndexes.onResponse(response);
+        }
+    }
+
+    private void withShipper(Consumer<LogShipper> action) {
+        if (leadership != null) {
+            action.accept(leadership.getShipper());
+        }
+    }
+
+    /** Heartbeats spread the highest term. MicroRaft ignores the term of a refused pre-vote, which can deadlock. */
+    private void onPeerState(Peer peer, PeerState state) {
+        if (state.term() > raft.getTerm() && raft.getMembership().contains(peer.getMemberId())) {
+            elections.onLaterTerm(state.term());
+        } else if (peer.getMemberId().equals(raft.getLeader()) && !state.isLeader()) {
+            elections.onLeaderLost("it stepped down");
+        }
+    }
+
+    private void onAppend(Peer leader, Append append) {
+        boolean isOverloaded = application.getBacklogBytes() + durableLog.getQueuedBytes() > MAX_BACKLOG_BYTES;
+        PeerMessage response = raft.handleAppend(leader.getMemberId(), isOverloaded ? append.withoutEntries() : append);
+        if (append.term() == raft.getTerm()) {
+            elections.onLeaderContact();
+        }
+        if (!isOverloaded) {
+            durableLog.runWhenDurable(() -> leader.sendMessage(response));
+        }
+    }
+
+    private void installSnapshot(Snapshot snapshot) {
+        if (raft.installSnapshot(snapshot)) {
+            LOGGER.info("{} installs the snapshot at index {}", raft.getSelf(), snapshot.index());
+            application.deliverSnapshot(snapshot);
+        }
+    }
+
+    private void onTick() {
+        if (application.getAppliedCluster().isBootConfirmed(raft.getSelf().replicaId(), bootNonce)) {
+            quorums.confirmSelf();
+        }
+        network.setAddresses(raft.getLog().getCluster().addresses());
+        network.onTick();
+        elections.onTick();
+        readIndexes.onTick();
+        if (leadership != null) {
+            leadership.onTick(snapshots);
+        }
+        status = statusReporter.createStatus(leadership);
+        if (++tickCount % Ticks.HEARTBEAT_INTERVAL == 0) {
+            PeerState state = createPeerState();
+            network.listPeers().forEach(peer -> peer.sendMessage(state));
+        }
+    }
+
+    private PeerState createPeerState() {
+        return new PeerState(
+                raft.getTerm(),
+                raft.isLeader(),
+                raft.getLeader() != null,
+                quorums.isSelfSuspect(),
+                status.isReady(),
+                raft.getCommitIndex());
+    }
+
+    private void updateLeadership() {
+        if (raft.getTerm() == announcedTerm && Objects.equals(raft.getLeader(), announcedLeader)) {
+            return;
+        }
+        announcedTerm = raft.getTerm();
+        announcedLeader = raft.getLeader();
+        if (leadership != null) {
+            leadership.onEnd();
+        }
+        leadership = raft.isLeader() ? new Leadership(raft, durableLog, network, quorums) : null;
+        readIndexes.onLeaderChange();
+        status = statusReporter.createStatus(leadership);
+        application.deliverLeaderChange(announcedTerm, status.leaderId(), raft.isLeader());
+        if (announcedLeader != null) {
+            LOGGER.info("{} knows {} as leader of term {}", raft.getSelf(), announcedLeader, announcedTerm);
+        }
+    }
+
+    private void flush() {
+        isFlushScheduled = false;
+        if (leadership != null) {
+            leadership.flush();
+        }
+        durableLog.startWrite();
+        List<CommittedEntry> entries = raft.drainCommittedEntries();
+        if (!entries.isEmpty()) {
+            application.deliverEntries(entries);
+            if (leadership != null) {
+                leadership.onCommit(entries);
+            }
+        }
+    }
+}

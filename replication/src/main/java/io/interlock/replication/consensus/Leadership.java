@@ -1,0 +1,188 @@
+package io.interlock.replication.consensus;
+
+import io.interlock.replication.ReplicatedLog;
+import io.interlock.replication.ReplicationException;
+import io.interlock.replication.model.Operation;
+import io.interlock.replication.peer.Peer;
+import io.interlock.replication.peer.PeerMessage.StartElection;
+import io.interlock.replication.peer.PeerNetwork;
+import io.interlock.replication.peer.Ticks;
+import io.interlock.replication.raft.CommittedEntry;
+import io.interlock.replication.raft.RaftCore;
+import io.interlock.replication.storage.GroupCommitLog;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term as leader: accepts appends, and steps down or hands over when it should no longer lead. */
+final class Leadership {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
+    private static final int FRAGMENT_BYTES = 512 << 10;
+    private static final long MAX_BACKLOG_BYTES = 2L * ReplicatedLog.MAX_PAYLOAD_BYTES;
+
+    /** The excess of ticks on which the leader's disk was behind the commit index, at which it hands over. */
+    private static final int SLOW_DISK_TICKS = 100;
+
+    private record Transfer(Peer target, long deadlineTick, CompletableFuture<Void> result) {}
+
+    private final RaftCore raft;
+    private final Quorums quorums;
+    private final int term;
+    private final LogShipper shipper;
+    private final MembershipChanges membershipChanges;
+    /** Operations that arrived during a transfer. They are appended if it fails. */
+    private final List<Operation> heldOperations = new ArrayList<>();
+
+    private @Nullable Transfer transfer;
+    private boolean isElectionRequested;
+    private long backlogBytes;
+    private long tickCount;
+    private int ticksWithoutQuorum;
+    private int slowDiskTicks;
+    private long previousTickCommitIndex;
+
+    Leadership(RaftCore raft, GroupCommitLog durableLog, PeerNetwork network, Quorums quorums) {
+        this.raft = raft;
+        this.quorums = quorums;
+        this.term = raft.getTerm();
+        this.shipper = new LogShipper(raft, durableLog, network, quorums);
+        this.membershipChanges = new MembershipChanges(raft, network, shipper);
+    }
+
+    LogShipper getShipper() {
+        return shipper;
+    }
+
+    void appendPayload(byte[] payload) {
+        backlogBytes += payload.length;
+        long backlogEntries = raft.getLog().getLastIndex() - raft.getCommitIndex() + heldOperations.size();
+        if (backlogBytes > MAX_BACKLOG_BYTES || backlogEntries >= RaftCore.MAX_UNCOMMITTED_ENTRIES) {
+            stepDown(backlogEntries + " entries with " + backlogBytes + " bytes are uncommitted");
+            return;
+        }
+        int offset = 0;
+        do {
+            int end = Math.min(payload.length, offset + FRAGMENT_BYTES);
+            byte[] fragment = end - offset == payload.length ? payload : Arrays.copyOfRange(payload, offset, end);
+            heldOperations.add(new Operation.Data(fragment, end == payload.length));
+            offset = end;
+        } while (offset < payload.length);
+        appendHeldOperations();
+    }
+
+    void onCommit(List<CommittedEntry> entries) {
+        for (CommittedEntry committed : entries) {
+            if (committed.entry().term() == term && committed.entry().operation() instanceof Operation.Data data) {
+                backlogBytes -= data.bytes().length;
+            }
+        }
+    }
+
+    void changeMember(Operation.SetAddress change, CompletableFuture<Void> result) {
+        checkNoTransfer();
+        membershipChanges.requestChange(change, result);
+    }
+
+    void startTransfer(CompletableFuture<Void> result) {
+        checkNoTransfer();
+        Peer target = findSuccessor();
+        if (target == null) {
+            throw new ReplicationException(ReplicationException.Kind.UNAVAILABLE, "no other voter is ready to lead");
+        }
+        transfer = new Transfer(target, tickCount + Ticks.TRANSFER_TIMEOUT, result);
+        isElectionRequested = false;
+    }
+
+    void onTick(SnapshotTransfers snapshots) {
+        tickCount++;
+        shipper.onTick(snapshots);
+        if (transfer == null) {
+            membershipChanges.onTick();
+            handOverIfUnfit();
+        } else if (tickCount >= transfer.deadlineTick()) {
+            transfer.result()
+                    .completeExceptionally(new ReplicationException(
+                            ReplicationException.Kind.UNAVAILABLE,
+                            "the transfer to " + transfer.target().getMemberId() + " timed out"));
+            transfer = null;
+            appendHeldOperations();
+        }
+        boolean hasQuorum = quorums.isQuorum(peer -> peer.isResponsive()
+                && peer.getState().hasLeader()
+                && peer.getState().term() == term);
+        ticksWithoutQuorum = hasQuorum || tickCount <= Ticks.LEADER_TIMEOUT ? 0 : ticksWithoutQuorum + 1;
+        if (ticksWithoutQuorum >= Ticks.QUORUM_TIMEOUT - Ticks.LEADER_TIMEOUT) {
+            stepDown("no quorum follows it");
+        }
+    }
+
+    void flush() {
+        shipper.flush();
+        long lastIndex = raft.getLog().getLastIndex();
+        if (transfer != null
+                && !isElectionRequested
+                && raft.getCommitIndex() == lastIndex
+                && shipper.getAcceptedIndex(transfer.target().getMemberId()) == lastIndex) {
+            isElectionRequested = true;
+            transfer.target().sendMessage(new StartElection(term));
+        }
+    }
+
+    void onEnd() {
+        membershipChanges.onLeadershipEnd();
+        if (transfer != null) {
+            transfer.result().complete(null);
+        }
+    }
+
+    /** The disk is compared with those of the followers, so leadership stays in place when all disks are slow. */
+    private void handOverIfUnfit() {
+        boolean isDiskBehind = shipper.getAcceptedIndex(raft.getSelf()) < previousTickCommitIndex;
+        previousTickCommitIndex = raft.getCommitIndex();
+        slowDiskTicks = Math.clamp(slowDiskTicks + (isDiskBehind ? 1 : -1), 0, SLOW_DISK_TICKS);
+        boolean isRegistered = raft.getLog()
+                .getCluster()
+                .addresses()
+                .containsKey(raft.getSelf().replicaId());
+        if ((slowDiskTicks == SLOW_DISK_TICKS || (!isRegistered && raft.canChangeMembership()))
+                && findSuccessor() != null) {
+            LOGGER.warn(
+                    "{} transfers leadership: {}",
+                    raft.getSelf(),
+                    isRegistered ? "its disk is slow" : "it was removed");
+            slowDiskTicks = 0;
+            startTransfer(new CompletableFuture<>());
+        }
+    }
+
+    private @Nullable Peer findSuccessor() {
+        return quorums.listConnectedVoters().stream()
+                .filter(peer -> peer.isResponsive() && peer.getState().isReady())
+                .max(Comparator.comparingLong(peer -> shipper.getAcceptedIndex(peer.getMemberId())))
+                .orElse(null);
+    }
+
+    private void appendHeldOperations() {
+        if (transfer == null) {
+            heldOperations.forEach(raft::appendOperation);
+            heldOperations.clear();
+        }
+    }
+
+    private void checkNoTransfer() {
+        if (transfer != null) {
+            throw new ReplicationException(
+                    ReplicationException.Kind.UNAVAILABLE, "a leadership transfer is in progress");
+        }
+    }
+
+    private void stepDown(String reason) {
+        LOGGER.warn("{} steps down as leader of term {}: {}", raft.getSelf(), term, reason);
+        raft.becomeFollower(term);
+    }
+}

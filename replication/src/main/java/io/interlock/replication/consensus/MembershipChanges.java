@@ -1,0 +1,154 @@
+package io.interlock.replication.consensus;
+
+import io.interlock.replication.ReplicationException;
+import io.interlock.replication.model.MemberId;
+import io.interlock.replication.model.Membership;
+import io.interlock.replication.model.Operation;
+import io.interlock.replication.peer.Peer;
+import io.interlock.replication.peer.PeerNetwork;
+import io.interlock.replication.raft.RaftCore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's side of membership. Administrators only register and unregister replicas. This class changes the Raft
+ * configuration, one member at a time, until it matches the registered replicas and their current disks, so a later
+ * leader resumes an interrupted change.
+ */
+final class MembershipChanges {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MembershipChanges.class);
+    private static final int MAX_REPLICAS = 9;
+    private static final int MAX_PROMOTION_LAG_ENTRIES = 1_000;
+
+    private final RaftCore raft;
+    private final PeerNetwork network;
+    private final LogShipper shipper;
+    private final Map<MemberId, Long> appendedBootNonces = new HashMap<>();
+    private CompletableFuture<Void> pendingRequest = CompletableFuture.completedFuture(null);
+    private long pendingRequestIndex;
+
+    MembershipChanges(RaftCore raft, PeerNetwork network, LogShipper shipper) {
+        this.raft = raft;
+        this.network = network;
+        this.shipper = shipper;
+    }
+
+    /** Appends {@code change}, and completes {@code result} when it is committed. */
+    void requestChange(Operation.SetAddress change, CompletableFuture<Void> result) {
+        if (!pendingRequest.isDone() || !raft.canChangeMembership()) {
+            throw new ReplicationException(
+                    ReplicationException.Kind.UNAVAILABLE, "another membership change is in progress");
+        }
+        Set<String> replicaIds = raft.getLog().getCluster().addresses().keySet();
+        if (change.address().isEmpty()) {
+            checkRemoval(change.replicaId(), replicaIds);
+        } else if (replicaIds.size() >= MAX_REPLICAS && !replicaIds.contains(change.replicaId())) {
+            throw createInvalidRequest("a cluster is limited to " + MAX_REPLICAS + " replicas");
+        }
+        raft.appendOperation(change);
+        pendingRequest = result;
+        pendingRequestIndex = raft.getLog().getLastIndex();
+    }
+
+    void onTick() {
+        if (raft.getCommitIndex() >= pendingRequestIndex) {
+            pendingRequest.complete(null);
+        }
+        confirmBoots();
+        Membership next = raft.canChangeMembership() ? planNextMembership() : null;
+        if (next != null) {
+            LOGGER.info("Changing the membership to voters {} and learners {}", next.voters(), next.learners());
+            raft.appendOperation(next);
+        }
+    }
+
+    void onLeadershipEnd() {
+        pendingRequest.completeExceptionally(new ReplicationException(
+                ReplicationException.Kind.UNAVAILABLE,
+                "the leader changed before the membership change was committed"));
+    }
+
+    private void confirmBoots() {
+        appendedBootNonces.keySet().retainAll(raft.getMembership().listMembers());
+        for (Peer peer : network.listPeers()) {
+            MemberId member = peer.getMemberId();
+            if (raft.getMembership().contains(member)
+                    && !raft.getLog().getCluster().isBootConfirmed(member.replicaId(), peer.getBootNonce())
+                    && !Objects.equals(appendedBootNonces.put(member, peer.getBootNonce()), peer.getBootNonce())) {
+                raft.appendOperation(new Operation.ConfirmBoot(member.replicaId(), peer.getBootNonce()));
+            }
+        }
+    }
+
+    /** Promotes a replacement before it removes the old voter, so that commits never need fewer copies than before. */
+    private @Nullable Membership planNextMembership() {
+        Membership membership = raft.getMembership();
+        Set<String> replicaIds = raft.getLog().getCluster().addresses().keySet();
+        for (MemberId voter : membership.voters()) {
+            if (!voter.equals(raft.getSelf()) && (!replicaIds.contains(voter.replicaId()) || isReplaced(voter))) {
+                return membership.withoutMember(voter);
+            }
+        }
+        for (MemberId learner : membership.learners()) {
+            Peer peer = network.findMember(learner);
+            if (peer == null || !replicaIds.contains(learner.replicaId())) {
+                return membership.withoutMember(learner);
+            }
+            if (isTrusted(peer)
+                    && raft.getCommitIndex() - shipper.getAcceptedIndex(learner) <= MAX_PROMOTION_LAG_ENTRIES) {
+                return membership.withVoter(learner);
+            }
+        }
+        for (Peer peer : network.listPeers()) {
+            if (replicaIds.contains(peer.getMemberId().replicaId()) && !membership.contains(peer.getMemberId())) {
+                return membership.withLearner(peer.getMemberId());
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether the replica of {@code voter} now runs as a different voter. */
+    private boolean isReplaced(MemberId voter) {
+        Peer peer = network.findReplica(voter.replicaId());
+        if (peer == null) {
+            return voter.replicaId().equals(raft.getSelf().replicaId());
+        }
+        return !peer.getMemberId().equals(voter)
+                && raft.getMembership().voters().contains(peer.getMemberId());
+    }
+
+    private void checkRemoval(String replicaId, Set<String> replicaIds) {
+        if (!replicaIds.contains(replicaId)) {
+            throw createInvalidRequest("replica " + replicaId + " is not one of the members " + replicaIds);
+        }
+        if (replicaId.equals(raft.getSelf().replicaId())) {
+            throw createInvalidRequest("replica " + replicaId + " is the leader; transfer leadership first");
+        }
+        List<MemberId> remainingVoters = raft.getMembership().voters().stream()
+                .filter(voter -> !voter.replicaId().equals(replicaId))
+                .toList();
+        long workingCount = 1
+                + remainingVoters.stream()
+                        .filter(voter -> isTrusted(network.findMember(voter)))
+                        .count();
+        if (workingCount < Quorums.computeMajoritySize(remainingVoters.size())) {
+            throw createInvalidRequest("without replica " + replicaId + ", only " + workingCount + " of "
+                    + remainingVoters.size() + " voters would be working, which is no majority");
+        }
+    }
+
+    private static boolean isTrusted(@Nullable Peer peer) {
+        return peer != null && peer.isResponsive() && !peer.getState().isSuspect();
+    }
+
+    private static ReplicationException createInvalidRequest(String message) {
+        return new ReplicationException(ReplicationException.Kind.INVALID_REQUEST, message);
+    }
+}

@@ -1,0 +1,82 @@
+package io.interlock.replication.consensus;
+
+import io.interlock.replication.ReplicationException;
+import io.interlock.replication.model.MemberId;
+import io.interlock.replication.peer.Peer;
+import io.interlock.replication.peer.PeerMessage.ReadIndexRequest;
+import io.interlock.replication.peer.PeerMessage.ReadIndexResponse;
+import io.interlock.replication.peer.PeerNetwork;
+import io.interlock.replication.peer.Ticks;
+import io.interlock.replication.raft.RaftCore;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Obtains a commit index that a quorum confirmed after the request, from this replica or from its leader. */
+final class ReadIndexes {
+    private static final int MAX_PENDING_REQUESTS = 10_000;
+
+    private record Request(
+            long deadlineTick, LongConsumer indexHandler, Consumer<ReplicationException> failureHandler) {}
+
+    private final RaftCore raft;
+    private final PeerNetwork network;
+    private final NavigableMap<Long, Request> requests = new TreeMap<>();
+    private long nextRequestId;
+    private long tickCount;
+
+    ReadIndexes(RaftCore raft, PeerNetwork network) {
+        this.raft = raft;
+        this.network = network;
+    }
+
+    void requestIndex(LongConsumer indexHandler, Consumer<ReplicationException> failureHandler) {
+        MemberId leader = raft.getLeader();
+        Peer leaderPeer = leader == null ? null : network.findMember(leader);
+        if (!raft.isLeader() && leaderPeer == null) {
+            throw createUnavailable("no leader is known");
+        }
+        if (requests.size() >= MAX_PENDING_REQUESTS) {
+            throw createUnavailable(MAX_PENDING_REQUESTS + " reads are waiting");
+        }
+        long requestId = nextRequestId++;
+        requests.put(requestId, new Request(tickCount + Ticks.READ_TIMEOUT, indexHandler, failureHandler));
+        if (leaderPeer != null) {
+            leaderPeer.sendMessage(new ReadIndexRequest(requestId));
+        } else {
+            answerRequest(requestId, this::onResponse);
+        }
+    }
+
+    /** A request that cannot be confirmed gets no response: its sender sees the leader change, or times out. */
+    void answerRequest(long requestId, Consumer<ReadIndexResponse> responder) {
+        var unused =
+                raft.requestReadIndex().thenAccept(index -> responder.accept(new ReadIndexResponse(requestId, index)));
+    }
+
+    void onResponse(ReadIndexResponse response) {
+        Request request = requests.remove(response.requestId());
+        if (request != null) {
+            request.indexHandler().accept(response.commitIndex());
+        }
+    }
+
+    void onTick() {
+        failRequests(++tickCount, "no quorum confirmed the leader in time");
+    }
+
+    void onLeaderChange() {
+        failRequests(Long.MAX_VALUE, "the leader changed");
+    }
+
+    private void failRequests(long maxDeadlineTick, String reason) {
+        while (!requests.isEmpty() && requests.firstEntry().getValue().deadlineTick() <= maxDeadlineTick) {
+            requests.pollFirstEntry().getValue().failureHandler().accept(createUnavailable(reason));
+        }
+    }
+
+    private static ReplicationException createUnavailable(String reason) {
+        return new ReplicationException(ReplicationException.Kind.UNAVAILABLE, "cannot confirm a read: " + reason);
+    }
+}

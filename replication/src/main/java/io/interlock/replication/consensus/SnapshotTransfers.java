@@ -1,0 +1,77 @@
+package io.interlock.replication.consensus;
+
+import io.interlock.replication.model.Snapshot;
+import io.interlock.replication.peer.PayloadKind;
+import io.interlock.replication.peer.Peer;
+import io.interlock.replication.storage.LogWriter;
+import io.interlock.replication.storage.SnapshotStore;
+import io.interlock.replication.storage.StorageTask;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Stores, sends and receives snapshots. All encoding and disk access runs on the background executor. */
+final class SnapshotTransfers {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotTransfers.class);
+
+    private final SnapshotStore store;
+    private final LogWriter logWriter;
+    private final Executor consensusLoop;
+    private final Consumer<StorageTask> background;
+    private long storedIndex;
+    private boolean isReceiving;
+
+    SnapshotTransfers(
+            SnapshotStore store,
+            LogWriter logWriter,
+            long storedIndex,
+            Executor consensusLoop,
+            Consumer<StorageTask> background) {
+        this.store = store;
+        this.logWriter = logWriter;
+        this.storedIndex = storedIndex;
+        this.consensusLoop = consensusLoop;
+        this.background = background;
+    }
+
+    /** Returns the index of the newest durable snapshot. */
+    long getStoredIndex() {
+        return storedIndex;
+    }
+
+    /** Stores {@code snapshot}, compacts the log on disk, then runs {@code callback} on the consensus loop. */
+    void saveSnapshot(Snapshot snapshot, Runnable callback) {
+        background.accept(() -> {
+            store.saveSnapshot(snapshot);
+            logWriter.deleteSegmentsBefore(snapshot.index());
+            consensusLoop.execute(() -> {
+                storedIndex = Math.max(storedIndex, snapshot.index());
+                callback.run();
+            });
+        });
+    }
+
+    void sendSnapshot(Peer follower) {
+        LOGGER.info("Sending the snapshot at index {} to {}", storedIndex, follower.getMemberId());
+        background.accept(() -> {
+            byte[] bytes = SnapshotStore.encodeSnapshot(store.loadSnapshot());
+            consensusLoop.execute(() -> follower.sendPayload(PayloadKind.SNAPSHOT, bytes));
+        });
+    }
+
+    /** Passes the snapshot in {@code bytes} to {@code installer} once it is durable, unless another is being stored. */
+    void receiveSnapshot(byte[] bytes, Consumer<Snapshot> installer) {
+        if (isReceiving) {
+            return;
+        }
+        isReceiving = true;
+        background.accept(() -> {
+            Snapshot snapshot = SnapshotStore.decodeSnapshot("the leader's snapshot", bytes);
+            saveSnapshot(snapshot, () -> {
+                isReceiving = false;
+                installer.accept(snapshot);
+            });
+        });
+    }
+}

@@ -1,0 +1,116 @@
+package io.interlock.replication.consensus;
+
+import io.interlock.replication.ReplicationStatus;
+import io.interlock.replication.model.MemberId;
+import io.interlock.replication.peer.Peer;
+import io.interlock.replication.peer.PeerNetwork;
+import io.interlock.replication.raft.RaftCore;
+import io.interlock.replication.storage.GroupCommitLog;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the {@link ReplicationStatus} of a running replica. */
+record StatusReporter(
+        RaftCore raft,
+        GroupCommitLog durableLog,
+        PeerNetwork network,
+        Quorums quorums,
+        ApplicationDriver application,
+        SnapshotTransfers snapshots) {
+    private static final int MAX_READY_LAG_ENTRIES = 10_000;
+
+    ReplicationStatus createStatus(@Nullable Leadership leadership) {
+        MemberId leader = raft.getLeader();
+        String detail = explainUnreadiness();
+        return new ReplicationStatus(
+                raft.getSelf().replicaId(),
+                durableLog.getHardState().incarnation(),
+                getRole(),
+                raft.getTerm(),
+                leader == null ? null : leader.replicaId(),
+                detail.isEmpty(),
+                detail,
+                raft.getLog().getLastIndex(),
+                raft.getCommitIndex(),
+                application.getAppliedIndex(),
+                snapshots.getStoredIndex(),
+                listMembers(leadership));
+    }
+
+    private ReplicationStatus.Role getRole() {
+        if (raft.isLeader()) {
+            return ReplicationStatus.Role.LEADER;
+        }
+        if (!raft.isVoter()) {
+            return ReplicationStatus.Role.LEARNER;
+        }
+        if (quorums.isSelfSuspect()) {
+            return ReplicationStatus.Role.SUSPECT;
+        }
+        return raft.isCandidate() ? ReplicationStatus.Role.CANDIDATE : ReplicationStatus.Role.FOLLOWER;
+    }
+
+    private String explainUnreadiness() {
+        MemberId leader = raft.getLeader();
+        if (raft.getLog().getLastIndex() == 0) {
+            return "the disk is empty; waiting for a leader to add this replica";
+        }
+        if (!raft.getLog().getCluster().addresses().containsKey(raft.getSelf().replicaId())) {
+            return "this replica is not a member of the cluster";
+        }
+        if (application.isInstalling()) {
+            return "installing a snapshot";
+        }
+        if (leader == null) {
+            return explainMissingLeader();
+        }
+        if (quorums.isSelfSuspect() || !raft.isVoter()) {
+            return "catching up before it votes";
+        }
+        Peer leaderPeer = network.findMember(leader);
+        long commitIndex = leaderPeer == null
+                ? raft.getCommitIndex()
+                : leaderPeer.getState().commitIndex();
+        long lagEntries = commitIndex - application.getAppliedIndex();
+        return lagEntries > MAX_READY_LAG_ENTRIES ? lagEntries + " committed entries are not applied yet" : "";
+    }
+
+    private String explainMissingLeader() {
+        if (quorums.isQuorum(Peer::isResponsive)) {
+            return "no leader is known";
+        }
+        int voterCount = raft.getMembership().voters().size();
+        return "no quorum: of " + voterCount + " voters, " + Quorums.computeMajoritySize(voterCount)
+                + " must be reachable and not suspect, or " + Quorums.computeRecoverySize(voterCount)
+                + " must be reachable";
+    }
+
+    private List<ReplicationStatus.Member> listMembers(@Nullable Leadership leadership) {
+        List<ReplicationStatus.Member> members = new ArrayList<>();
+        raft.getLog().getCluster().addresses().forEach((replicaId, address) -> {
+            MemberId member = findMemberId(replicaId);
+            long lagEntries = leadership == null
+                    ? 0
+                    : Math.max(
+                            0, raft.getCommitIndex() - leadership.getShipper().getAcceptedIndex(member));
+            members.add(new ReplicationStatus.Member(
+                    replicaId, address, raft.getMembership().voters().contains(member), lagEntries));
+        });
+        return List.copyOf(members);
+    }
+
+    /** Returns the member as which {@code replicaId} runs, or last ran. */
+    private MemberId findMemberId(String replicaId) {
+        if (replicaId.equals(raft.getSelf().replicaId())) {
+            return raft.getSelf();
+        }
+        Peer peer = network.findReplica(replicaId);
+        return peer != null
+                ? peer.getMemberId()
+                : raft.getMembership().voters().stream()
+                        .filter(voter -> voter.replicaId().equals(replicaId))
+                        .findFirst()
+                        .orElseGet(() -> new MemberId(replicaId, MemberId.INITIAL_DISK_ID));
+    }
+}

@@ -1,0 +1,43 @@
+package io.interlock.replication.model;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The replicated state that belongs to this module.
+ *
+ * @param addresses the registered replicas; the leader changes {@code membership} until it matches them
+ * @param bootNonces the last confirmed boot nonce of each replica
+ */
+public record ClusterState(Membership membership, Map<String, String> addresses, Map<String, Long> bootNonces) {
+    public ClusterState {
+        addresses = Collections.unmodifiableMap(new TreeMap<>(addresses));
+        bootNonces = Collections.unmodifiableMap(new TreeMap<>(bootNonces));
+    }
+
+    /** Returns the state after the committed {@code operation}. */
+    public ClusterState applyOperation(Operation operation) {
+        if (operation instanceof Operation.Data) {
+            return this;
+        }
+        Map<String, String> newAddresses = new TreeMap<>(addresses);
+        Map<String, Long> newBootNonces = new TreeMap<>(bootNonces);
+        if (operation instanceof Operation.ConfirmBoot boot) {
+            newBootNonces.put(boot.replicaId(), boot.bootNonce());
+        } else if (operation instanceof Operation.SetAddress change) {
+            if (change.address().isEmpty()) {
+                newAddresses.remove(change.replicaId());
+
+            } else {
+                newAddresses.put(change.replicaId(), change.address());
+            }
+        }
+        return new ClusterState(operation instanceof Membership next ? next : membership, newAddresses, newBootNonces);
+    }
+
+    public boolean isBootConfirmed(String replicaId, long bootNonce) {
+        return Objects.equals(bootNonces.get(replicaId), bootNonce);
+    }
+}

@@ -1,0 +1,68 @@
+package io.interlock.replication.peer;
+
+import io.interlock.replication.model.CorruptDataException;
+import io.interlock.replication.model.Decoder;
+import io.interlock.replication.model.Encoder;
+
+/** A frame on a connection between replicas. */
+sealed interface Frame {
+    int PROTOCOL_VERSION = 1;
+    int HELLO = 1;
+    int CONSENSUS = 2;
+    int CHUNK = 3;
+
+    /** The purpose of a connection. Large payloads have their own, so that they never delay a heartbeat. */
+    enum Channel {
+        CONTROL,
+        BULK
+    }
+
+    /** Identifies the sending process. It is the first frame in each direction, and is repeated as a keepalive. */
+    record Hello(Channel channel, long incarnation, long diskId, long bootNonce) implements Frame {}
+
+    /** Carries a consensus message. */
+    record Consensus(PeerMessage message) implements Frame {}
+
+    /** The next part of a payload of {@code totalBytes}. */
+    record Chunk(PayloadKind kind, int totalBytes, byte[] bytes) implements Frame {}
+
+    static byte[] encodeFrame(Frame frame) {
+        Encoder output = new Encoder();
+        switch (frame) {
+            case Hello hello ->
+                output.writeByte(HELLO)
+                        .writeInt(PROTOCOL_VERSION)
+                        .writeByte(hello.channel().ordinal())
+                        .writeLong(hello.incarnation())
+                        .writeLong(hello.diskId())
+                        .writeLong(hello.bootNonce());
+            case Consensus consensus -> PeerMessageCodec.writeMessage(output.writeByte(CONSENSUS), consensus.message());
+            case Chunk chunk ->
+                output.writeByte(CHUNK)
+                        .writeByte(chunk.kind().ordinal())
+                        .writeInt(chunk.totalBytes())
+                        .writeBytes(chunk.bytes());
+        }
+        return output.toByteArray();
+    }
+
+    static Frame decodeFrame(byte[] bytes) {
+        Decoder input = new Decoder(bytes);
+        int type = input.readByte();
+        return switch (type) {
+            case HELLO -> readHello(input);
+            case CONSENSUS -> new Consensus(PeerMessageCodec.readMessage(input));
+            case CHUNK -> new Chunk(input.readEnum(PayloadKind.values()), input.readInt(), input.readBytes());
+            default -> throw new CorruptDataException("unknown frame type " + type);
+        };
+    }
+
+    private static Hello readHello(Decoder input) {
+        int version = input.readInt();
+        if (version != PROTOCOL_VERSION) {
+            throw new CorruptDataException(
+                    "the peer uses protocol version " + version + ", expected " + PROTOCOL_VERSION);
+        }
+        return new Hello(input.readEnum(Channel.values()), input.readLong(), input.readLong(), input.readLong());
+    }
+}

@@ -1,0 +1,155 @@
+package io.interlock.replication.peer;
+
+import io.interlock.replication.model.MemberId;
+import io.interlock.replication.peer.PeerMessage.PeerState;
+import io.interlock.transport.Connection;
+import io.interlock.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A session with one process of another replica. It ends when any of its connections closes, after which sending does
+ * nothing. So a response never reaches a later process than the one that sent the request.
+ */
+public final class Peer {
+    /** The limit on queued bulk payloads, and therefore on a snapshot. */
+    static final int MAX_BULK_BYTES = 1 << 30;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
+    private static final int CHUNK_BYTES = 64 << 10;
+
+    private record Payload(PayloadKind kind, byte[] bytes) {}
+
+    private final MemberId memberId;
+    private final long bootNonce;
+    private final EventLoop loop;
+    private final List<Connection> connections = new ArrayList<>();
+    private final Map<Frame.Channel, Connection> sendConnections = new EnumMap<>(Frame.Channel.class);
+    private final Deque<Payload> bulkQueue = new ArrayDeque<>();
+    private long bulkQueueBytes;
+    private int bulkOffset;
+    private boolean isChunkScheduled;
+    private PeerState state = PeerState.UNKNOWN;
+    private long silentTicks;
+
+    Peer(MemberId memberId, long bootNonce, EventLoop loop) {
+        this.memberId = memberId;
+        this.bootNonce = bootNonce;
+        this.loop = loop;
+    }
+
+    public MemberId getMemberId() {
+        return memberId;
+    }
+
+    public long getBootNonce() {
+        return bootNonce;
+    }
+
+    public PeerState getState() {
+        return state;
+    }
+
+    /** Returns whether a heartbeat arrived within the leader timeout. */
+    public boolean isResponsive() {
+        return silentTicks < Ticks.LEADER_TIMEOUT;
+    }
+
+    public boolean isOpen() {
+        return hasChannel(Frame.Channel.CONTROL);
+    }
+
+    public void sendMessage(PeerMessage message) {
+        sendControlFrame(new Frame.Consensus(message));
+    }
+
+    /** Sends {@code bytes} at most once; a payload larger than one chunk uses the bulk connection. */
+    public void sendPayload(PayloadKind kind, byte[] bytes) {
+        if (bytes.length <= CHUNK_BYTES) {
+            sendControlFrame(new Frame.Chunk(kind, bytes.length, bytes));
+        } else if (bulkQueueBytes + bytes.length > MAX_BULK_BYTES) {
+            LOGGER.warn(
+                    "Dropping {} of {} bytes for {}: the send queue is limited to {} bytes",
+                    kind,
+                    bytes.length,
+                    memberId,
+                    MAX_BULK_BYTES);
+        } else if (isOpen()) {
+            bulkQueue.addLast(new Payload(kind, bytes));
+            bulkQueueBytes += bytes.length;
+            scheduleChunk();
+        }
+    }
+
+    public boolean isSendingSnapshot() {
+        return bulkQueue.stream().anyMatch(payload -> payload.kind() == PayloadKind.SNAPSHOT);
+    }
+
+    /** Both replicas may dial at once. Each then sends on its first connection of a channel, and reads from all. */
+    void addConnection(Frame.Channel channel, Connection connection) {
+        connections.add(connection);
+        sendConnections.putIfAbsent(channel, connection);
+        scheduleChunk();
+    }
+
+    boolean hasChannel(Frame.Channel channel) {
+        return sendConnections.containsKey(channel);
+    }
+
+    void setState(PeerState newState) {
+        state = newState;
+        silentTicks = 0;
+    }
+
+    void onTick() {
+        silentTicks++;
+    }
+
+    void close(String reason) {
+        connections.forEach(connection -> connection.close(reason));
+        connections.clear();
+        sendConnections.clear();
+        bulkQueue.clear();
+    }
+
+    /** Sends one chunk for each timer task, so that the loop handles consensus messages between chunks. */
+    void scheduleChunk() {
+        if (!isChunkScheduled && !bulkQueue.isEmpty()) {
+            isChunkScheduled = true;
+            loop.schedule(1, this::sendChunk);
+        }
+    }
+
+    private void sendChunk() {
+        isChunkScheduled = false;
+        Connection connection = sendConnections.get(Frame.Channel.BULK);
+        Payload payload = bulkQueue.peekFirst();
+        if (connection == null || payload == null || !connection.isWritable()) {
+            return;
+        }
+        byte[] bytes = payload.bytes();
+        byte[] chunk = Arrays.copyOfRange(bytes, bulkOffset, Math.min(bytes.length, bulkOffset + CHUNK_BYTES));
+        connection.send(Frame.encodeFrame(new Frame.Chunk(payload.kind(), bytes.length, chunk)));
+        bulkOffset += chunk.length;
+        if (bulkOffset == bytes.length) {
+            bulkQueue.pollFirst();
+            bulkQueueBytes -= bytes.length;
+            bulkOffset = 0;
+        }
+        scheduleChunk();
+    }
+
+    private void sendControlFrame(Frame frame) {
+        Connection connection = sendConnections.get(Frame.Channel.CONTROL);
+        if (connection != null) {
+            connection.send(Frame.encodeFrame(frame));
+        }
+    }
+}

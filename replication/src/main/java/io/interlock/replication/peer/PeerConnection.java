@@ -1,0 +1,142 @@
+package io.interlock.replication.peer;
+
+import io.interlock.replication.model.CorruptDataException;
+import io.interlock.replication.peer.PeerMessage.PeerState;
+import io.interlock.transport.Connection;
+import io.interlock.transport.ConnectionHandler;
+import io.interlock.transport.Identity;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to another replica: its handshake, its idle timeout and the reassembly of its payloads. */
+final class PeerConnection implements ConnectionHandler {
+    private static final byte[] NO_PAYLOAD = new byte[0];
+
+    private final PeerNetwork network;
+    private final PeerListener listener;
+    /** Chosen by the side that dials, so null on an accepted connection until its first frame. */
+    private Frame.@Nullable Channel channel;
+
+    private @Nullable Connection connection;
+    private @Nullable Peer peer;
+    private boolean isClosed;
+    private int idleTicks;
+    private byte[] payload = NO_PAYLOAD;
+    private int payloadOffset;
+
+    PeerConnection(PeerNetwork network, PeerListener listener, Frame.@Nullable Channel channel) {
+        this.network = network;
+        this.listener = listener;
+        this.channel = channel;
+    }
+
+    @Override
+    public void onOpen(Connection openedConnection) {
+        connection = openedConnection;
+        if (isClosed) {
+            openedConnection.close("the connection attempt was abandoned");
+        } else {
+            sendHello();
+        }
+    }
+
+    @Override
+    public void onFrame(byte[] bytes) {
+        idleTicks = 0;
+        switch (Frame.decodeFrame(bytes)) {
+            case Frame.Hello hello -> onHello(hello);
+            case Frame.Chunk chunk -> onChunk(requirePeer(), chunk);
+            case Frame.Consensus consensus -> {
+                if (consensus.message() instanceof PeerState state) {
+                    requirePeer().setState(state);
+                }
+                listener.onMessage(requirePeer(), consensus.message());
+            }
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        if (peer != null) {
+            peer.scheduleChunk();
+        }
+    }
+
+    @Override
+    public void onClose(String reason) {
+        isClosed = true;
+        if (peer != null) {
+            network.closePeer(peer, reason);
+        }
+    }
+
+    void onTick() {
+        if (++idleTicks == Ticks.IDLE_CONNECTION_TIMEOUT) {
+            close("idle timeout");
+        }
+    }
+
+    void sendHello() {
+        if (connection != null && channel != null) {
+            connection.send(Frame.encodeFrame(network.createHello(channel)));
+        }
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void close(String reason) {
+        isClosed = true;
+        if (connection != null) {
+            connection.close(reason);
+        }
+    }
+
+    private void onHello(Frame.Hello hello) {
+        Connection openConnection = Objects.requireNonNull(connection);
+        Identity identity = openConnection.getPeer();
+        if (identity == null || identity.role() != Identity.Role.REPLICA) {
+            close("expected the certificate of a replica, but the peer is " + identity);
+            return;
+        }
+        if (channel == null) {
+            channel = hello.channel();
+            sendHello();
+        }
+        if (!network.checkIncarnation(identity.id(), hello.incarnation())) {
+            close("the peer belongs to incarnation " + hello.incarnation());
+        } else if (peer == null) {
+            peer = network.attachConnection(identity.id(), hello, openConnection);
+            if (peer == null) {
+                close("another running process has the replica id " + identity.id());
+            }
+        }
+    }
+
+    private void onChunk(Peer sender, Frame.Chunk chunk) {
+        byte[] bytes = chunk.bytes();
+        if (payloadOffset == 0 && chunk.totalBytes() <= Peer.MAX_BULK_BYTES) {
+            payload = new byte[chunk.totalBytes()];
+        }
+        if (chunk.totalBytes() != payload.length || bytes.length > payload.length - payloadOffset) {
+            throw new CorruptDataException("invalid chunk of " + bytes.length + " bytes at offset " + payloadOffset
+                    + " of a payload of " + chunk.totalBytes() + " bytes");
+        }
+        System.arraycopy(bytes, 0, payload, payloadOffset, bytes.length);
+        payloadOffset += bytes.length;
+        if (payloadOffset == payload.length) {
+            byte[] completePayload = payload;
+            payload = NO_PAYLOAD;
+            payloadOffset = 0;
+            listener.onPayload(sender, chunk.kind(), completePayload);
+        }
+    }
+
+    private Peer requirePeer() {
+        if (peer == null) {
+            throw new CorruptDataException("the first frame of a connection must be a hello");
+        }
+        return peer;
+    }
+}

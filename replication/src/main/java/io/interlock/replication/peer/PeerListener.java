@@ -1,0 +1,15 @@
+package io.interlock.replication.peer;
+
+/** Receives the events of {@link PeerNetwork} on the consensus loop. */
+public interface PeerListener {
+    void onPeerOpen(Peer peer);
+
+    void onPeerClose(Peer peer);
+
+    void onMessage(Peer peer, PeerMessage message);
+
+    void onPayload(Peer peer, PayloadKind kind, byte[] payload);
+
+    /** Reports that {@code replicaId} belongs to a later {@code incarnation} than this replica, which may have none. */
+    void onLaterIncarnation(String replicaId, long incarnation);
+}

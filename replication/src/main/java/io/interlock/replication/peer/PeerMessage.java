@@ -1,0 +1,56 @@
+package io.interlock.replication.peer;
+
+import io.interlock.replication.model.Entry;
+import java.util.List;
+
+/** A consensus message. Its sender is the authenticated peer of the connection, never a field. */
+public sealed interface PeerMessage {
+    /**
+     * The heartbeat between any two replicas. It never waits for the disk.
+     *
+     * @param hasLeader whether the sender is, or hears from, the leader of {@code term}
+     */
+    record PeerState(
+            int term, boolean isLeader, boolean hasLeader, boolean isSuspect, boolean isReady, long commitIndex)
+            implements PeerMessage {
+        /** What is assumed of a peer until its first heartbeat. */
+        public static final PeerState UNKNOWN = new PeerState(0, false, false, true, false, 0);
+    }
+
+    /** Raft's AppendEntries. {@code readRound} identifies the read barriers that a response confirms. */
+    record Append(int term, long previousIndex, int previousTerm, long commitIndex, long readRound, List<Entry> entries)
+            implements PeerMessage {
+        public Append withoutEntries() {
+            return new Append(term, previousIndex, previousTerm, commitIndex, readRound, List.of());
+        }
+    }
+
+    /** The sender's log is durable, and equals the leader's, up to {@code lastIndex}. */
+    record AppendAccepted(int term, long lastIndex, long readRound) implements PeerMessage {}
+
+    /** The sender's log cannot match the leader's after {@code hintIndex}, where it has {@code hintTerm}. */
+    record AppendRejected(int term, long hintIndex, int hintTerm) implements PeerMessage {}
+
+    /** The phase of an election. */
+    enum VoteKind {
+        PRE_VOTE,
+        VOTE,
+        /** A vote that the leader initiated, which its followers grant although it is alive. */
+        TRANSFER
+    }
+
+    /** Raft's RequestVote. */
+    record RequestVote(VoteKind kind, int term, long lastIndex, int lastTerm) implements PeerMessage {}
+
+    /** The response to {@link RequestVote}. */
+    record Vote(boolean isPreVote, int term, boolean isGranted) implements PeerMessage {}
+
+    /** The leader's request that the recipient take over: Raft's TimeoutNow. */
+    record StartElection(int term) implements PeerMessage {}
+
+    /** A follower's request for the leader's confirmed commit index. */
+    record ReadIndexRequest(long requestId) implements PeerMessage {}
+
+    /** The response to {@link ReadIndexRequest}. */
+    record ReadIndexResponse(long requestId, long commitIndex) implements PeerMessage {}
+}

@@ -1,0 +1,180 @@
+package io.interlock.replication.peer;
+
+import io.interlock.replication.ReplicationEnvironment;
+import io.interlock.replication.ReplicationSettings;
+import io.interlock.replication.model.HardState;
+import io.interlock.replication.model.MemberId;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.Connection;
+import io.interlock.transport.EventLoop;
+import io.interlock.transport.Framing;
+import io.interlock.transport.Identity;
+import io.interlock.transport.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a {@link Peer} session with every reachable replica of the same incarnation. */
+public final class PeerNetwork {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
+    private static final Framing FRAMING = Framing.ofLengthPrefix(4 << 20);
+
+    private record DialTarget(String replicaId, String address, Frame.Channel channel) {}
+
+    private final ReplicationSettings settings;
+    private final EventLoop loop;
+    private final Network network;
+    private final Supplier<HardState> hardState;
+    private final long bootNonce;
+    private final PeerListener listener;
+    private final Map<String, Peer> peers = new TreeMap<>();
+    private final List<PeerConnection> connections = new ArrayList<>();
+    private final Map<DialTarget, PeerConnection> dialedConnections = new HashMap<>();
+    private Map<String, String> addresses;
+    private Cancellable acceptor = () -> {};
+    private long tickCount;
+
+    public PeerNetwork(
+            ReplicationSettings settings,
+            ReplicationEnvironment environment,
+            Supplier<HardState> hardState,
+            long bootNonce,
+            PeerListener listener) {
+        this.settings = settings;
+        this.loop = environment.consensusLoop();
+        this.network = environment.network();
+        this.hardState = hardState;
+        this.bootNonce = bootNonce;
+        this.listener = listener;
+        this.addresses = settings.seedAddresses();
+    }
+
+    public void start() {
+        acceptor = network.listen(loop, settings.listenAddress(), FRAMING, () -> createConnection(null));
+        dialMissingPeers();
+    }
+
+    public void stop() {
+        acceptor.cancel();
+        peers.clear();
+        connections.forEach(connection -> connection.close("the replica is stopping"));
+    }
+
+    /** Sets the replicas to dial. Until some are registered, the seed addresses are used. */
+    public void setAddresses(Map<String, String> registeredAddresses) {
+        addresses = registeredAddresses.isEmpty() ? settings.seedAddresses() : registeredAddresses;
+    }
+
+    /** Returns the open session with {@code replicaId}, whichever disk it has. */
+    public @Nullable Peer findReplica(String replicaId) {
+        Peer peer = peers.get(replicaId);
+        return peer != null && peer.isOpen() ? peer : null;
+    }
+
+    public @Nullable Peer findMember(MemberId member) {
+        Peer peer = findReplica(member.replicaId());
+        return peer != null && peer.getMemberId().equals(member) ? peer : null;
+    }
+
+    public List<Peer> listPeers() {
+        return peers.values().stream().filter(Peer::isOpen).toList();
+    }
+
+    public void onTick() {
+        connections.removeIf(PeerConnection::isClosed);
+        connections.forEach(PeerConnection::onTick);
+        peers.values().forEach(Peer::onTick);
+        if (++tickCount % Ticks.RECONNECT_INTERVAL == 0) {
+            sendHellos();
+            dialMissingPeers();
+        }
+    }
+
+    Frame.Hello createHello(Frame.Channel channel) {
+        HardState state = hardState.get();
+        return new Frame.Hello(channel, state.incarnation(), state.self().diskId(), bootNonce);
+    }
+
+    /** Returns whether this replica may exchange messages with a replica of {@code incarnation}. */
+    boolean checkIncarnation(String replicaId, long incarnation) {
+        if (incarnation > hardState.get().incarnation()) {
+            listener.onLaterIncarnation(replicaId, incarnation);
+            // The open sessions were checked against the previous incarnation.
+            List.copyOf(peers.values()).forEach(peer -> closePeer(peer, "the incarnation changed"));
+        }
+        return incarnation == HardState.NO_INCARNATION
+                || incarnation == hardState.get().incarnation();
+    }
+
+    /** Adds {@code connection} to its session, or returns null if a different live process has {@code replicaId}. */
+    @Nullable
+    Peer attachConnection(String replicaId, Frame.Hello hello, Connection connection) {
+        Peer previous = peers.get(replicaId);
+        if (replicaId.equals(settings.replicaId())) {
+            return null;
+        }
+        if (previous != null && previous.getBootNonce() != hello.bootNonce()) {
+            if (previous.isResponsive()) {
+                return null;
+            }
+            closePeer(previous, "the peer has restarted");
+        }
+        Peer peer = peers.computeIfAbsent(
+                replicaId, id -> new Peer(new MemberId(id, hello.diskId()), hello.bootNonce(), loop));
+        boolean wasOpen = peer.isOpen();
+        peer.addConnection(hello.channel(), connection);
+        if (!wasOpen && peer.isOpen()) {
+            LOGGER.info("{} is connected to {}", settings.replicaId(), peer.getMemberId());
+            listener.onPeerOpen(peer);
+        }
+        return peer;
+    }
+
+    void closePeer(Peer peer, String reason) {
+        if (peers.remove(peer.getMemberId().replicaId(), peer)) {
+            peer.close(reason);
+            listener.onPeerClose(peer);
+            LOGGER.info("{} is disconnected from {}: {}", settings.replicaId(), peer.getMemberId(), reason);
+        }
+    }
+
+    private void sendHellos() {
+        connections.forEach(PeerConnection::sendHello);
+    }
+
+    /** Also dials a seed address that differs from the registered one, so that a whole cluster can change hosts. */
+    private void dialMissingPeers() {
+        dialedConnections.values().removeIf(PeerConnection::isClosed);
+        addresses.forEach((replicaId, address) -> {
+            Peer peer = peers.get(replicaId);
+            for (Frame.Channel channel : Frame.Channel.values()) {
+                if (!replicaId.equals(settings.replicaId()) && (peer == null || !peer.hasChannel(channel))) {
+                    dialTarget(new DialTarget(replicaId, address, channel));
+                    dialTarget(new DialTarget(
+                            replicaId, settings.seedAddresses().getOrDefault(replicaId, address), channel));
+                }
+            }
+        });
+    }
+
+    private void dialTarget(DialTarget target) {
+        if (!dialedConnections.containsKey(target)) {
+            PeerConnection connection = createConnection(target.channel());
+            dialedConnections.put(target, connection);
+            Identity expectedPeer = new Identity(Identity.Role.REPLICA, target.replicaId());
+            network.connect(loop, target.address(), expectedPeer, FRAMING, connection);
+        }
+    }
+
+    private PeerConnection createConnection(Frame.@Nullable Channel channel) {
+        PeerConnection connection = new PeerConnection(this, listener, channel);
+        connections.add(connection);
+        return connection;
+    }
+}

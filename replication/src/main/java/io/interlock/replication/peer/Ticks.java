@@ -1,0 +1,31 @@
+package io.interlock.replication.peer;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Every timeout of consensus, in ticks of the consensus loop. Ticks that a paused or overloaded process misses are not
+ * counted, so it never blames a peer for its own pause.
+ */
+public final class Ticks {
+    /** One {@code leaderTimeoutMs}. */
+    public static final int LEADER_TIMEOUT = 10;
+
+    public static final int HEARTBEAT_INTERVAL = 2;
+
+    /** How long a leader continues without hearing from a quorum. */
+    public static final int QUORUM_TIMEOUT = 15;
+
+    public static final int TRANSFER_TIMEOUT = 15;
+    public static final int READ_TIMEOUT = 50;
+    public static final int RECONNECT_INTERVAL = 10;
+    public static final int IDLE_CONNECTION_TIMEOUT = 150;
+
+    /** How long a follower has to store a snapshot that was sent completely, before it is sent again. */
+    public static final int SNAPSHOT_RETRY_INTERVAL = 200;
+
+    private Ticks() {}
+
+    public static long computePeriodNs(int leaderTimeoutMs) {
+        return TimeUnit.MILLISECONDS.toNanos(leaderTimeoutMs) / LEADER_TIMEOUT;
+    }
+}

@@ -1,0 +1,2 @@
+/** Connections and messages between replicas. */
+package io.interlock.replication.peer;

@@ -1,0 +1,236 @@
+package io.interlock.replication.raft;
+
+import io.interlock.replication.model.Entry;
+import io.interlock.replication.model.MemberId;
+import io.interlock.replication.model.Membership;
+import io.interlock.replication.model.Operation;
+import io.interlock.replication.model.Snapshot;
+import io.interlock.replication.peer.PeerMessage;
+import io.interlock.replication.peer.PeerMessage.Append;
+import io.interlock.replication.peer.PeerMessage.AppendAccepted;
+import io.interlock.replication.peer.PeerMessage.AppendRejected;
+import io.interlock.replication.peer.PeerMessage.RequestVote;
+import io.interlock.replication.peer.PeerMessage.Vote;
+import io.interlock.replication.peer.PeerMessage.VoteKind;
+import io.interlock.replication.storage.GroupCommitLog;
+import io.interlock.replication.storage.StoredState;
+import io.microraft.Ordered;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftGroupMembersState;
+import io.microraft.impl.statemachine.NoOp;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteResponse;
+import java.time.ZoneOffset;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MicroRaft as a synchronous state machine. It keeps terms and roles, and decides votes, log matching, the commit index,
+ * configuration changes and read indexes. The caller provides timing, message flow and durability.
+ */
+public final class RaftCore {
+    /** The most uncommitted entries that a leader may have. */
+    public static final int MAX_UNCOMMITTED_ENTRIES = 100_000;
+
+    private final GroupCommitLog durableLog;
+    private final int snapshotIntervalEntries;
+    private final MemoryLog log;
+    private final PassiveRuntime runtime = new PassiveRuntime();
+    private RaftNodeImpl node;
+    private @Nullable RaftGroupMembersState convertedMembers;
+    private Membership membership = Membership.UNKNOWN;
+
+    /** Restores {@code stored}. A leader appends {@code newTermOperation} as the first entry of its term. */
+    public RaftCore(
+            StoredState stored, GroupCommitLog durableLog, int snapshotIntervalEntries, Operation newTermOperation) {
+        this.durableLog = durableLog;
+        this.snapshotIntervalEntries = snapshotIntervalEntries;
+        this.log = new MemoryLog(snapshotIntervalEntries, newTermOperation);
+        this.node = startNode(stored.getSnapshot(), stored.getEntries());
+    }
+
+    public MemoryLog getLog() {
+        return log;
+    }
+
+    public MemberId getSelf() {
+        return durableLog.getHardState().self();
+    }
+
+    public int getTerm() {
+        return node.state().term();
+    }
+
+    public @Nullable MemberId getLeader() {
+        return (MemberId) node.state().leader();
+    }
+
+    public boolean isLeader() {
+        return node.state().role() == RaftRole.LEADER;
+    }
+
+    public boolean isCandidate() {
+        return node.state().role() == RaftRole.CANDIDATE;
+    }
+
+    public boolean isVoter() {
+        return node.state().isVotingMember(getSelf());
+    }
+
+    public long getCommitIndex() {
+        return node.state().commitIndex();
+    }
+
+    /** Returns the newest configuration in the log, which may be uncommitted. */
+    public Membership getMembership() {
+        RaftGroupMembersState members = node.getEffectiveMembers();
+        if (!members.equals(convertedMembers)) {
+            convertedMembers = members;
+            membership = RaftModels.toMembership(members.getMembers(), members.getVotingMembers());
+        }
+        return membership;
+    }
+
+    /** Returns whether an entry of this term and the newest configuration are committed. */
+    public boolean canChangeMembership() {
+        return log.getTermAt(getCommitIndex()) == getTerm() && node.getStatus() == RaftNodeStatus.ACTIVE;
+    }
+
+    public List<CommittedEntry> drainCommittedEntries() {
+        return log.drainCommittedEntries(getCommitIndex());
+    }
+
+    /** Becomes a follower of {@code term} that knows no leader. */
+    public void becomeFollower(int term) {
+        node.state().toFollower(term);
+    }
+
+    /** Replaces the log with the committed {@code snapshot}, or returns false if the log already contains its index. */
+    public boolean installSnapshot(Snapshot snapshot) {
+        long index = snapshot.index();
+        if (isLeader()
+                || index <= getCommitIndex()
+                || (index <= log.getLastIndex() && log.getTermAt(index) == snapshot.term())) {
+            return false;
+        }
+        if (snapshot.term() > getTerm()) {
+            becomeFollower(snapshot.term());
+        }
+        MemberId leader = getLeader();
+        durableLog.truncateEntries(0);
+        node = startNode(snapshot, List.of());
+        node.state().leader(leader);
+        node.leaderHeartbeatReceived();
+        return true;
+    }
+
+    /** Returns the response to {@code append}, which must not be sent before the log is durable. */
+    public PeerMessage handleAppend(MemberId sender, Append append) {
+        RaftMessage response = runtime.exchangeMessage(node, RaftModels.toRaftMessage(sender, append));
+        if (response instanceof AppendEntriesSuccessResponse success) {
+            return new AppendAccepted(success.getTerm(), success.getLastLogIndex(), append.readRound());
+        }
+        long hintIndex = log.findPossibleMatch(Math.max(0, append.previousIndex() - 1), append.previousTerm());
+        return new AppendRejected(
+                response.getTerm(), hintIndex, log.getTermAt(Math.max(hintIndex, log.getBaseIndex())));
+    }
+
+    /** Returns the response to {@code request}, which must not be sent before the log is durable. */
+    public Vote handleVoteRequest(MemberId sender, RequestVote request) {
+        if (getLeader() == null) {
+            runtime.expireLeaderTimeout();
+        }
+        RaftMessage response = runtime.exchangeMessage(node, RaftModels.toRaftMessage(sender, request));
+        return response instanceof PreVoteResponse preVote
+                ? new Vote(true, preVote.getTerm(), preVote.isGranted())
+                : new Vote(false, response.getTerm(), ((VoteResponse) response).isGranted());
+    }
+
+    /** Starts a phase of an election, and returns the request for the other voters. */
+    public RequestVote startVote(VoteKind kind) {
+        int nextTerm = getTerm() + 1;
+        if (kind == VoteKind.PRE_VOTE) {
+            becomeFollower(getTerm());
+        } else {
+            node.state().toCandidate();
+        }
+        return new RequestVote(kind, nextTerm, log.getLastIndex(), log.getLastTerm());
+    }
+
+    /** Counts the votes of the other {@code voters} for this candidate, which becomes leader if they are a majority. */
+    public void countVotes(Collection<MemberId> voters) {
+        voters.forEach(voter -> node.handle(RaftModels.createGrantedVote(voter, getTerm())));
+        if (isCandidate() && node.state().candidateState().isMajorityGranted()) {
+            node.toLeader();
+        }
+    }
+
+    /** Appends {@code operation} as leader. */
+    public void appendOperation(Operation operation) {
+        CompletableFuture<Ordered<Object>> result = node.replicate(RaftModels.toRaftOperation(operation));
+        if (result.isCompletedExceptionally()) {
+            throw new IllegalStateException("MicroRaft refused an entry in term " + getTerm(), result.exceptionNow());
+        }
+    }
+
+    /** Sets the index up to which the durable log of {@code member}, which may be this leader, counts for commits. */
+    public void setMatchIndex(MemberId member, long index) {
+        LeaderState leaderState = node.state().leaderState();
+        if (member.equals(getSelf())) {
+            leaderState.flushedLogIndex(Math.max(index, leaderState.flushedLogIndex()));
+        } else {
+            leaderState.getFollowerState(member).matchIndex(index);
+        }
+    }
+
+    public void advanceCommitIndex() {
+        node.tryAdvanceCommitIndex();
+    }
+
+    /** Returns the commit index, once a quorum has confirmed this leadership through {@link #confirmReadRound}. */
+    public CompletableFuture<Long> requestReadIndex() {
+        return node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+                .thenApply(Ordered::getCommitIndex);
+    }
+
+    public long getReadRound() {
+        return node.state().leaderState().querySequenceNumber(true);
+    }
+
+    public void confirmReadRound(MemberId member, long readRound) {
+        node.tryAckQuery(readRound, member);
+    }
+
+    private RaftNodeImpl startNode(Snapshot snapshot, List<Entry> entries) {
+        // The pending count only sizes the ring buffer, which also holds the restored and the retained entries.
+        RaftConfig config = RaftConfig.newBuilder()
+                .setCommitCountToTakeSnapshot(snapshotIntervalEntries)
+                .setMaxPendingLogEntryCount(2 * MAX_UNCOMMITTED_ENTRIES + snapshotIntervalEntries + entries.size())
+                .setAppendEntriesRequestBatchSize(1)
+                .build();
+        RaftNodeImpl newNode = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(RaftModels.GROUP_ID)
+                .setRestoredState(RaftModels.toRestoredState(durableLog.getHardState(), snapshot, entries))
+                .setConfig(config)
+                .setExecutor(runtime)
+                .setTransport(runtime)
+                .setClock(runtime.withZone(ZoneOffset.UTC))
+                .setStore(new DeferredRaftStore(durableLog))
+                .setStateMachine(log)
+                .build();
+        log.resetTo(snapshot, newNode.state().log());
+        newNode.start().join();
+        return newNode;
+    }
+}

@@ -1,0 +1,156 @@
+package io.interlock.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.replication.storage.SimulatedStorage;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Seeded runs with random faults, followed by a liveness phase. {@link CommitHistory} checks safety throughout. Set
+ * {@code -Dsimulation.seeds} and {@code -Dsimulation.firstSeed} for longer runs or to repeat one.
+ */
+class RandomFaultsTest {
+    private static final int FAULT_COUNT = 60;
+
+    private final Map<String, Map<String, byte[]>> diskImages = new TreeMap<>();
+    private SimulatedCluster cluster;
+    private RandomGenerator random;
+    /** The guarantees assume at most one bad disk at a time. It stays bad until the cluster has converged. */
+    private String badDiskId;
+
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("simulation.firstSeed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seeds", 100));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsOneHistoryAndResumesAfterHealing(long seed) {
+        runSimulation(seed);
+    }
+
+    @Test
+    void repeatsTheExecutionOfASeed() {
+        assertThat(new RandomFaultsTest().runSimulation(7)).isEqualTo(runSimulation(7));
+    }
+
+    private long runSimulation(long seed) {
+        cluster = new SimulatedCluster(seed, new int[] {3, 5, 3, 5, 4}[(int) (seed % 5)]);
+        random = cluster.world.createRandom();
+        cluster.isExpectedFailure = message -> message.endsWith("Input/output error");
+        cluster.snapshotIntervalEntries = random.nextInt(20, 400);
+        cluster.snapshotBytes = random.nextInt(8) == 0 ? 100_000 : 100;
+        cluster.installDurationNs = random.nextInt(100) * SimulatedCluster.MILLISECOND_NS;
+        cluster.world.setLatency(50_000, random.nextBoolean() ? 500_000 : 10_000_000);
+        cluster.startAll();
+        for (int i = 0; i < FAULT_COUNT; i++) {
+            injectFault(chooseReplica());
+            checkReadBarrier(chooseReplica());
+            cluster.runForMs(random.nextInt(random.nextBoolean() ? 20 : 400));
+        }
+        healAndConverge();
+        return cluster.world.getEventCount();
+    }
+
+    private SimulatedReplica chooseReplica() {
+        SimulatedReplica anyReplica =
+                List.copyOf(cluster.replicas.values()).get(random.nextInt(cluster.replicas.size()));
+        return random.nextInt(3) == 0 ? cluster.findLeader().orElse(anyReplica) : anyReplica;
+    }
+
+    private void injectFault(SimulatedReplica replica) {
+        SimulatedStorage disk = cluster.getDisk(replica.id);
+        switch (random.nextInt(24)) {
+            case 0 -> replica.process.kill();
+            case 1 -> {
+                replica.process.powerOff();
+                disk.crash();
+            }
+            case 2 -> replica.process.pause();
+            case 3 -> cluster.isolateReplica(replica.id);
+            case 4, 5 -> cluster.world.block(replica.id, chooseReplica().id);
+            case 6 -> disk.failAfterOperations(random.nextInt(30));
+            case 7 -> disk.setMaxLatencyNs(random.nextInt(1, 150) * SimulatedCluster.MILLISECOND_NS);
+            case 8 ->
+                cluster.replicas
+                        .keySet()
+                        .forEach(id -> diskImages.put(id, cluster.getDisk(id).copyFiles()));
+            case 9, 10 -> damageDisk(badDiskId == null ? replica.id : badDiskId);
+            case 11 ->
+                replica.process.execute(() -> {
+                    var unused = replica.log.transferLeadership();
+                });
+            case 12 ->
+                cluster.findLeader()
+                        .ifPresent(leader -> leader.appendEntry(random.nextInt(4) == 0 ? 1_100_000 : 20_000));
+            case 13 -> {
+                cluster.crashAll();
+                restartReplicas();
+            }
+            case 14 -> healAndConverge();
+            case 15, 16, 17 -> cluster.world.heal();
+            case 18, 19 -> cluster.replicas.values().forEach(paused -> paused.process.resume());
+            default -> restartReplicas();
+        }
+    }
+
+    private void damageDisk(String id) {
+        badDiskId = id;
+        cluster.crashReplica(id);
+        switch (random.nextInt(4)) {
+            case 0 -> cluster.getDisk(id).replaceFiles(Map.of());
+            case 1 -> cluster.getDisk(id).corruptRandomBit();
+            default -> cluster.getDisk(id).replaceFiles(diskImages.getOrDefault(id, Map.of()));
+        }
+        cluster.startReplica(id);
+    }
+
+    private void restartReplicas() {
+        for (SimulatedReplica replica : List.copyOf(cluster.replicas.values())) {
+            if (!replica.process.isAlive() && random.nextInt(4) > 0) {
+                if (replica.fatalError != null) {
+                    cluster.getDisk(replica.id).crash();
+                }
+                cluster.startReplica(replica.id);
+            }
+        }
+    }
+
+    private void checkReadBarrier(SimulatedReplica replica) {
+        replica.process.execute(() -> {
+            int committedCount = cluster.history.getEntryCount();
+            var unused = replica.log.awaitReadBarrier().thenRun(() -> {
+                int visibleCount = replica.entryCount;
+                cluster.world.schedule(
+                        0,
+                        () -> assertThat(visibleCount)
+                                .as("entries visible to a read")
+                                .isGreaterThanOrEqualTo(committedCount));
+            });
+        });
+    }
+
+    private void healAndConverge() {
+        cluster.world.heal();
+        cluster.replicas.forEach((id, replica) -> {
+            replica.process.resume();
+            cluster.getDisk(id).clearFaults();
+            cluster.getDisk(id).setMaxLatencyNs(SimulatedCluster.MILLISECOND_NS);
+        });
+        cluster.runForMs(1);
+        while (cluster.listLiveReplicas().size() < cluster.replicas.size()) {
+            restartReplicas();
+        }
+        cluster.awaitConvergence();
+        cluster.runForMs(500);
+        cluster.awaitConvergence();
+        badDiskId = null;
+    }
+}
