@@ -4,6 +4,9 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.rules.RuleMode;
+import io.interlock.core.rules.RuleModes;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A change that needs two administrators. */
@@ -24,7 +27,32 @@ public sealed interface AdminAction {
             ReasonCode rule,
             @Nullable RuleMode mode,
             @Nullable String station,
-            @Nullable String device) implements AdminAction {}
+            @Nullable String device) implements AdminAction {
+        /** Returns {@code current} with this setting. */
+        public RuleModes applyTo(RuleModes current) {
+            if (device != null) {
+                return new RuleModes(current.modes(), current.stations(), updateScope(current.devices(), device));
+            }
+            if (station != null) {
+                return new RuleModes(current.modes(), updateScope(current.stations(), station), current.devices());
+            }
+            return new RuleModes(updateModes(current.modes()), current.stations(), current.devices());
+        }
+
+        private Map<String, Map<ReasonCode, RuleMode>> updateScope(
+                Map<String, Map<ReasonCode, RuleMode>> scopes, String id) {
+            Map<String, Map<ReasonCode, RuleMode>> updated = new TreeMap<>(scopes);
+            updated.put(id, updateModes(scopes.getOrDefault(id, Map.of())));
+            updated.values().removeIf(Map::isEmpty);
+            return updated;
+        }
+
+        private Map<ReasonCode, RuleMode> updateModes(Map<ReasonCode, RuleMode> modes) {
+            Map<ReasonCode, RuleMode> updated = new TreeMap<>(modes);
+            updated.compute(rule, (code, previous) -> mode);
+            return updated;
+        }
+    }
 
     /** Creates an account without a token. */
     record CreateUser(User user) implements AdminAction {}
@@ -44,6 +72,6 @@ public sealed interface AdminAction {
     /** Removes an unavailable owner from a tag. */
     record RemoveTagOwner(String tagId, String owner) implements AdminAction {}
 
-    /** Activates the model of a {@link Request.ProposeModel}, provided that {@code replacedModelHash} is still active. */
+    /** Activates the model of a {@link Request.ProposeModel}, in place of {@code replacedModelHash}. */
     record ActivateModel(String modelHash, String replacedModelHash) implements AdminAction {}
 }

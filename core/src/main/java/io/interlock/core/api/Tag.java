@@ -1,12 +1,13 @@
 package io.interlock.core.api;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A safety tag or portable earth on exactly one of {@code device}, {@code node} and {@code line}. It never expires.
  *
- * @param stations the stations of the tagged device, node or line ends
+ * @param stations the station of the tagged device, or those of the tagged section
  * @param owners the users who must each remove it; empty once it is removed
  */
 public record Tag(
@@ -20,7 +21,16 @@ public record Tag(
         long addedAtWallTimeMs,
         List<String> owners)
         implements Resource {
-    public Tag withOwners(List<String> newOwners) {
+    public Tag withOwner(String owner) {
+        return withOwners(
+                Stream.concat(owners.stream(), Stream.of(owner)).distinct().toList());
+    }
+
+    public Tag withoutOwner(String owner) {
+        return withOwners(owners.stream().filter(other -> !other.equals(owner)).toList());
+    }
+
+    private Tag withOwners(List<String> newOwners) {
         return new Tag(id, kind, device, node, line, stations, note, addedAtWallTimeMs, newOwners);
     }
 }

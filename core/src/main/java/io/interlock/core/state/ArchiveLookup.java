@@ -6,6 +6,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds facts that have left memory. On the leader it must also cover the entries that are not yet committed. */
 public interface ArchiveLookup {
+    ArchiveLookup EMPTY = new ArchiveLookup() {
+        @Override
+        public @Nullable Decision findDecision(String decisionId) {
+            return null;
+        }
+
+        @Override
+        public @Nullable Permit findEndedPermit(String permitId) {
+            return null;
+        }
+    };
+
     @Nullable
     Decision findDecision(String decisionId);
 

@@ -1,42 +1,135 @@
 package io.interlock.core.state;
 
 import io.interlock.core.api.Receipt;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 
-/** The leader's side of the state machine for one term. */
-@SuppressWarnings({"DoNotCallSuggester", "UnusedVariable"})
+/**
+ * The leader's side of the state machine for one term. It turns each input into log entries, applies them to the
+ * speculative state, and passes them to a sink that appends them. Nothing may leave the leader before it is committed.
+ *
+ * <p>Call {@link #startTerm} first, and {@link #advanceTime} before each input. Timers fire in an entry of their own, so
+ * the state that a decision reads is exactly the version that it names.
+ */
 public final class Decider {
-    public Decider(
-            InterlockState speculative,
-            long term,
-            ArchiveLookup archive,
-            java.util.function.BiConsumer<LogEntry, Effects> sink) {}
+    private static final long IDLE_TICK_INTERVAL_MS = 500;
 
-    public void startTerm(long logTimeMs, long wallTimeMs, boolean hasJumped) {
-        throw new UnsupportedOperationException("not implemented yet");
+    private final InterlockState state;
+    private final long term;
+    private final ArchiveLookup archive;
+    private final BiConsumer<LogEntry, Effects> sink;
+    /** The gateways whose links date from an earlier term, until they send a batch in this one. */
+    private final Set<String> unconfirmedGateways = new TreeSet<>();
+
+    private long termStartMs;
+    private long logTimeMs;
+    private long wallTimeMs;
+
+    /** Creates a decider that owns {@code speculative}, a copy of the state after the whole log. */
+    public Decider(InterlockState speculative, long term, ArchiveLookup archive, BiConsumer<LogEntry, Effects> sink) {
+        this.state = speculative;
+        this.term = term;
+        this.archive = archive;
+        this.sink = sink;
+        logTimeMs = speculative.getLogTimeMs();
     }
 
-    public void advanceTime(long logTimeMs, long wallTimeMs) {
-        throw new UnsupportedOperationException("not implemented yet");
+    /** Emits the first entry of the term. Log time may jump only here; see {@link EntryContent.NewTerm}. */
+    public void startTerm(long newLogTimeMs, long newWallTimeMs, boolean hasJumped) {
+        setTime(newLogTimeMs, newWallTimeMs);
+        termStartMs = logTimeMs;
+        emitEntry(new EntryContent.NewTerm(hasJumped));
+        if (state.isBootstrapped()) {
+            state.getTables().stations().getStreams().forEach(stream -> unconfirmedGateways.addAll(stream.gateways()));
+        }
     }
 
+    /** Sets the time of the following inputs, and emits an entry if a timer is due or the log is idle. */
+    public void advanceTime(long newLogTimeMs, long newWallTimeMs) {
+        setTime(newLogTimeMs, newWallTimeMs);
+        if (state.isTimerDue(logTimeMs) || logTimeMs - state.getLogTimeMs() >= IDLE_TICK_INTERVAL_MS) {
+            emitEntry(new EntryContent.Tick());
+        }
+        if (!unconfirmedGateways.isEmpty() && logTimeMs - termStartMs > StationLink.MAX_AGE_MS) {
+            for (String gateway : List.copyOf(unconfirmedGateways)) {
+                decideTelemetry(new TelemetryBatch(gateway, List.of(), List.of(), List.of(), true));
+            }
+        }
+    }
+
+    /** Emits the initial configuration, or throws {@link InvalidInputException}. */
     public void decideBootstrap(EntryContent.Bootstrap bootstrap) {
-        throw new UnsupportedOperationException("not implemented yet");
+        if (state.isBootstrapped()) {
+            throw RejectedException.createConflict("The cluster is already bootstrapped");
+        }
+        requireGreaterIncarnation(bootstrap.incarnation());
+        GridModel model = state.models.prepareModel(bootstrap.model());
+        bootstrap.rules().validateScopes(model);
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> tokenHashes = new HashSet<>();
+        for (EntryContent.Account account : bootstrap.accounts()) {
+            AccountDecider.validateUser(account.user(), model);
+            if (!names.add(account.user().name())
+                    || !account.tokenHashes().stream().allMatch(tokenHashes::add)) {
+                throw RejectedException.createInvalid(
+                        "User '" + account.user().name() + "' repeats the name or a token of another user");
+            }
+        }
+        emitEntry(bootstrap);
     }
 
+    /** Starts a new incarnation on a state that may lack committed entries. */
     public void decideRestore(EntryContent.Restore restore) {
-        throw new UnsupportedOperationException("not implemented yet");
+        if (!state.isBootstrapped()) {
+            throw RejectedException.createConflict("A cluster that was never bootstrapped cannot be restored");
+        }
+        requireGreaterIncarnation(restore.incarnation());
+        emitEntry(restore);
     }
 
+    /** Emits one entry with the answer, or throws {@link RejectedException} and emits none. */
     public Receipt decideRequest(Submission submission) {
-        throw new UnsupportedOperationException("not implemented yet");
+        EntryContent.Answer answer =
+                RequestRouter.answerRequest(new DecisionContext(state, archive, logTimeMs, wallTimeMs), submission);
+        emitEntry(answer);
+        return answer.receipt();
     }
 
+    /** Emits the part of {@code batch} that is new and valid, if any. */
     public TelemetryResult decideTelemetry(TelemetryBatch batch) {
-        throw new UnsupportedOperationException("not implemented yet");
+        unconfirmedGateways.remove(batch.gateway());
+        return new TelemetryFilter(state, batch.gateway(), logTimeMs, this::emitEntry).filterBatch(batch);
+    }
+
+    private void requireGreaterIncarnation(long incarnation) {
+        if (incarnation <= state.getIncarnation()) {
+            throw RejectedException.createInvalid(
+                    "incarnation is " + incarnation + "; expected more than " + state.getIncarnation());
+        }
+    }
+
+    private void setTime(long newLogTimeMs, long newWallTimeMs) {
+        logTimeMs = Math.max(logTimeMs, newLogTimeMs);
+        wallTimeMs = newWallTimeMs;
+    }
+
+    private void emitEntry(EntryContent content) {
+        LogEntry entry = new LogEntry(term, state.getVersion(), logTimeMs, wallTimeMs, content);
+        Effects effects = state.applyEntry(entry, term);
+        if (!effects.applied()) {
+            throw new IllegalStateException("startTerm was not called for term " + term);
+        }
+        sink.accept(entry, effects);
     }
 }

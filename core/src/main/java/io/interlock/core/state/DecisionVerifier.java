@@ -1,14 +1,79 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Submission;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.topology.SectionSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Decides logged commands and dispatches again, for followers and the offline audit. */
-@SuppressWarnings({"DoNotCallSuggester", "UnusedVariable"})
+/**
+ * Decides logged commands and dispatches again, for followers and the offline audit. It compares what has an effect,
+ * not message texts, which may differ between software versions.
+ */
 public final class DecisionVerifier {
     private DecisionVerifier() {}
 
+    private record Summary(
+            Outcome outcome,
+            long networkVersion,
+            Set<ReasonCode> reasons,
+            @Nullable Permit permit,
+            @Nullable SectionSet affectedSections,
+            PermitRecord.@Nullable Delivery delivery) {}
+
+    /**
+     * Returns how the decision in {@code entry} differs from one made now on {@code predecessor}, the state before the
+     * entry. Returns null if they agree, if the entry holds no decision, or if it does not apply to that state.
+     */
     public static @Nullable String findMismatch(InterlockState predecessor, LogEntry entry) {
-        throw new UnsupportedOperationException("not implemented yet");
+        if (!(entry.content() instanceof EntryContent.Answer logged)
+                || !(logged.receipt().reply() instanceof Decision decision)
+                || entry.predecessorVersion() != predecessor.getVersion()
+                || entry.term() != predecessor.getTerm()) {
+            return null;
+        }
+        String subject = "Decision " + decision.decisionId();
+        if (predecessor.isTimerDue(entry.logTimeMs())) {
+            return subject + " ignores a staleness or expiry that was due at log time " + entry.logTimeMs();
+        }
+        Submission submission = logged.receipt().submission();
+        if (submission.request() instanceof Request.Dispatch dispatch
+                && predecessor.findOutstandingPermit(dispatch.permitId()) == null) {
+            return decision.outcome() == Outcome.REFUSED && logged.permit() == null
+                    ? null
+                    : subject + " uses permit " + dispatch.permitId() + ", which is not outstanding";
+        }
+        try {
+            DecisionContext context =
+                    new DecisionContext(predecessor, ArchiveLookup.EMPTY, entry.logTimeMs(), entry.wallTimeMs());
+            Summary expected = summarizeAnswer(RequestRouter.answerRequest(context, submission));
+            Summary actual = summarizeAnswer(logged);
+            return expected.equals(actual) ? null : subject + " is " + actual + ", expected " + expected;
+        } catch (RejectedException e) {
+            return subject + " should have been rejected: " + e.getMessage();
+        }
+    }
+
+    private static Summary summarizeAnswer(EntryContent.Answer answer) {
+        Decision decision = (Decision) answer.receipt().reply();
+        PermitRecord record = answer.permit();
+        return new Summary(
+                decision.outcome(),
+                decision.networkVersion(),
+                decision.reasons().stream().map(Reason::code).collect(Collectors.toCollection(TreeSet::new)),
+                decision.permit(),
+                record == null ? null : record.affectedSections(),
+                record == null ? null : record.delivery());
     }
 }

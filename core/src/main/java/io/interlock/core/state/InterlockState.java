@@ -12,135 +12,254 @@ import io.interlock.core.api.User;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.RuleModes;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.StationStream;
+import io.interlock.core.state.table.TimedTable;
+import io.interlock.core.state.table.TrackedPermit;
+import io.interlock.core.state.table.Transaction;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.topology.TopologyState;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated state. Not thread-safe, even for reads: give each thread its own copy. */
-@SuppressWarnings({"DoNotCallSuggester", "UnusedVariable"})
+/**
+ * The replicated state: a deterministic function of the applied log entries. It is not thread-safe, even for reads, so
+ * each thread needs its own {@link #copy}. The model, the user directory and all returned records are immutable.
+ */
 public final class InterlockState {
-    public InterlockState(ModelCache models) {}
+    final ModelCache models;
+    TimedTable<RuleOverride> overrides = new TimedTable<>(RuleOverride::id, RuleOverride::expiresAtLogTimeMs);
+    TimedTable<Proposal> proposals = new TimedTable<>(
+            proposal -> proposal.change().id(), proposal -> proposal.change().expiresAtLogTimeMs());
+    UserDirectory users = UserDirectory.EMPTY;
+    RuleModes ruleModes = RuleModes.DEFAULTS;
+    long incarnation;
+
+    @Nullable
+    NetworkTables tables;
+
+    private long version;
+    private long term;
+    private long logTimeMs;
+
+    /** Creates the state before the first entry. */
+    public InterlockState(ModelCache models) {
+        this.models = models;
+    }
 
     public static InterlockState fromSnapshot(StateSnapshot snapshot, ModelCache models) {
-        throw new UnsupportedOperationException("not implemented yet");
+        InterlockState state = new InterlockState(models);
+        state.version = snapshot.version();
+        state.term = snapshot.term();
+        state.logTimeMs = snapshot.logTimeMs();
+        state.incarnation = snapshot.incarnation();
+        state.ruleModes = snapshot.ruleModes();
+        state.users = new UserDirectory(snapshot.users(), snapshot.credentials());
+        snapshot.overrides().forEach(state.overrides::putValue);
+        snapshot.proposals().forEach(state.proposals::putValue);
+        NetworkTables.Snapshot network = snapshot.network();
+        if (network != null) {
+            state.tables =
+                    NetworkTables.fromSnapshot(network, models.getCompiledModel(network.model()), state.logTimeMs);
+        }
+        return state;
     }
 
     public StateSnapshot createSnapshot() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return new StateSnapshot(
+                version,
+                term,
+                logTimeMs,
+                incarnation,
+                ruleModes,
+                users.getUsers(),
+                users.getCredentials(),
+                overrides.getValues(),
+                proposals.getValues(),
+                tables == null ? null : tables.createSnapshot());
     }
 
     public InterlockState copy() {
-        throw new UnsupportedOperationException("not implemented yet");
+        InterlockState copy = new InterlockState(models);
+        copy.version = version;
+        copy.term = term;
+        copy.logTimeMs = logTimeMs;
+        copy.incarnation = incarnation;
+        copy.ruleModes = ruleModes;
+        copy.users = users;
+        copy.overrides = overrides.copy();
+        copy.proposals = proposals.copy();
+        copy.tables = tables == null ? null : tables.copy();
+        return copy;
     }
 
+    /**
+     * Applies {@code entry}, unless it was decided on another version or in another term than {@code appendTerm}, the
+     * consensus term that appended it.
+     */
     public Effects applyEntry(LogEntry entry, long appendTerm) {
-        throw new UnsupportedOperationException("not implemented yet");
+        boolean isTermValid =
+                entry.term() == appendTerm && (entry.term() == term || entry.content() instanceof EntryContent.NewTerm);
+        if (!isTermValid || entry.predecessorVersion() != version) {
+            return Effects.IGNORED;
+        }
+        version++;
+        term = entry.term();
+        logTimeMs = Math.max(logTimeMs, entry.logTimeMs());
+        return new EntryApplier(this, new Transaction(version, logTimeMs, entry.wallTimeMs()))
+                .applyContent(entry.content());
     }
 
     public boolean isBootstrapped() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return tables != null;
     }
 
+    /** Returns the network version: the number of applied entries. */
     public long getVersion() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return version;
     }
 
     public long getTerm() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return term;
     }
 
     public long getLogTimeMs() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return logTimeMs;
     }
 
     public long getIncarnation() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return incarnation;
     }
 
     public GridModel getModel() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return getTables().grid().getModel();
     }
 
     public EncodedModel getEncodedModel() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return getTables().grid().getCompiledModel().getEncoded();
     }
 
     public RuleModes getRuleModes() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return ruleModes;
     }
 
+    /** Returns the live topology, which the caller must not modify. */
     public TopologyState getTopology() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return getTables().grid().getTopology();
     }
 
     public List<StationLink> getStationLinks() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return IntStream.range(0, getModel().getStations().size())
+                .mapToObj(this::getStationLink)
+                .toList();
     }
 
     public StationLink getStationLink(int station) {
-        throw new UnsupportedOperationException("not implemented yet");
+        return getTables().stations().getLink(station, logTimeMs);
     }
 
+    /** Returns the epoch of the stream that is applied for {@code station}, or null if there is none. */
     public @Nullable Long findStationEpoch(String station) {
-        throw new UnsupportedOperationException("not implemented yet");
+        int index = getModel().getStations().findIndex(station);
+        if (index == IdIndex.ABSENT) {
+            return null;
+        }
+        StationStream stream = getTables().stations().getStream(index);
+        return stream.coverage() == StationStream.Coverage.NONE ? null : stream.epoch();
     }
 
     public List<Permit> getOutstandingPermits() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return getTables().permits().getPermits().stream()
+                .map(TrackedPermit::getPermit)
+                .toList();
     }
 
     public int getOutstandingPermitCount() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return getTables().permits().size();
     }
 
     public @Nullable Permit findOutstandingPermit(String permitId) {
-        throw new UnsupportedOperationException("not implemented yet");
+        TrackedPermit tracked = getTables().permits().findPermit(permitId);
+        return tracked == null ? null : tracked.getPermit();
     }
 
+    /** Returns the dispatched commands without a result. Delivering one again makes its station repeat its status. */
     public List<FieldCommand> getUnresolvedCommands() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return getTables().permits().getPermitsInField().stream()
+                .map(tracked -> tracked.getDelivery().command())
+                .toList();
     }
 
+    /** Returns the REQUESTED and APPROVED overrides. */
     public List<RuleOverride> getOverrides() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return overrides.getValues();
     }
 
     public List<Tag> getTags() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return getTables().tags().getTags();
     }
 
     public List<AdminChange> getProposedChanges() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return proposals.getValues().stream().map(Proposal::change).toList();
     }
 
     public List<EncodedModel> getProposedModels() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return proposals.getValues().stream()
+                .flatMap(proposal -> Stream.ofNullable(proposal.model()))
+                .toList();
     }
 
     public List<SensorOutage> getSensorOutages() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return getTables().outages().getValues();
+    }
+
+    public UserDirectory getUserDirectory() {
+        return users;
     }
 
     public List<User> getUsers() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return users.getUsers();
     }
 
     public @Nullable User findUser(String name) {
-        throw new UnsupportedOperationException("not implemented yet");
+        return users.findUser(name);
     }
 
     public List<Token> getTokens() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return users.getTokens();
     }
 
     public @Nullable User findUserByTokenHash(String tokenHash) {
-        throw new UnsupportedOperationException("not implemented yet");
+        return users.findUserByTokenHash(tokenHash);
     }
 
+    /** Returns the verdict and the color changes of a command at this version. */
     public WhatIfResult previewCommand(WhatIfRequest request) {
-        throw new UnsupportedOperationException("not implemented yet");
+        return new CommandDecider(new DecisionContext(this, ArchiveLookup.EMPTY, logTimeMs, 0)).previewCommand(request);
+    }
+
+    /** Returns a checker with this state's rule modes and tags on {@code topology}, such as a modified copy. */
+    public SafetyChecker createChecker(TopologyState topology) {
+        return new SafetyChecker(getTables(), topology, ruleModes, logTimeMs);
+    }
+
+    /** Returns whether an entry at {@code timeMs} would change the state by its time alone. */
+    boolean isTimerDue(long timeMs) {
+        return overrides.isTimerDue(timeMs)
+                || proposals.isTimerDue(timeMs)
+                || (tables != null && tables.isTimerDue(timeMs));
+    }
+
+    NetworkTables getTables() {
+        if (tables == null) {
+            throw new IllegalStateException("The state at version " + version + " has no bootstrap entry");
+        }
+        return tables;
     }
 }

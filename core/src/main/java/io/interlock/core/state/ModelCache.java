@@ -3,17 +3,44 @@ package io.interlock.core.state;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.state.table.CompiledModel;
+import java.util.LinkedHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Compiles models and keeps the most recently used. Thread-safe, so that a worker can compile ahead of the state thread. */
+/**
+ * Compiles models and keeps the most recently used. It is thread-safe, so that a worker can compile a model before the
+ * state thread needs it. A miss costs time only.
+ */
 public final class ModelCache {
+    private static final int CAPACITY = AdminDecider.MAX_PROPOSED_MODEL_COUNT + 2;
+
     private final Function<EncodedModel, ModelDefinition> decoder;
+    private final LinkedHashMap<String, CompiledModel> modelsByHash = new LinkedHashMap<>(CAPACITY, 1, true);
 
     public ModelCache(Function<EncodedModel, ModelDefinition> decoder) {
         this.decoder = decoder;
     }
 
+    /** Compiles {@code model} unless it is cached. Throws InvalidInputException if it is invalid. */
     public GridModel prepareModel(EncodedModel model) {
-        return GridModel.compile(decoder.apply(model));
+        return getCompiledModel(model).getGrid();
+    }
+
+    CompiledModel getCompiledModel(EncodedModel model) {
+        CompiledModel cached = findModel(model.hash());
+        return cached != null ? cached : storeModel(new CompiledModel(model, GridModel.compile(decoder.apply(model))));
+    }
+
+    private synchronized @Nullable CompiledModel findModel(String hash) {
+        return modelsByHash.get(hash);
+    }
+
+    private synchronized CompiledModel storeModel(CompiledModel model) {
+        CompiledModel stored = modelsByHash.computeIfAbsent(model.getEncoded().hash(), hash -> model);
+        if (modelsByHash.size() > CAPACITY) {
+            modelsByHash.pollFirstEntry();
+        }
+        return stored;
     }
 }

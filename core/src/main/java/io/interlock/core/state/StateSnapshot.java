@@ -1,4 +1,25 @@
 package io.interlock.core.state;
 
-/** The complete replicated state as an immutable value. */
-public record StateSnapshot(long version) {}
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.User;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.core.state.table.NetworkTables;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The complete replicated state as an immutable value.
+ *
+ * @param network null before the bootstrap entry
+ */
+public record StateSnapshot(
+        long version,
+        long term,
+        long logTimeMs,
+        long incarnation,
+        RuleModes ruleModes,
+        List<User> users,
+        List<UserDirectory.Credential> credentials,
+        List<RuleOverride> overrides,
+        List<Proposal> proposals,
+        NetworkTables.@Nullable Snapshot network) {}

@@ -12,14 +12,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param affectedSections the sections whose change voids an ISSUED permit, as indices of the active model
  * @param overriddenReasons the findings that the permit's override covers
- * @param fieldCommand the command that a dispatch fixed
+ * @param delivery what the dispatch fixed, or null before it
  */
 public record PermitRecord(
         Permit permit,
         SectionSet affectedSections,
         List<Reason> overriddenReasons,
-        @Nullable FieldCommand fieldCommand) {
+        @Nullable Delivery delivery) {
+    /**
+     * A dispatched command and its time limits.
+     *
+     * @param deadlineBoundMs an upper bound on the real time from the dispatch to the station's deadline
+     * @param operatingTimeMs the longest time from the station's acceptance to the end of the movement
+     */
+    public record Delivery(FieldCommand command, long deadlineBoundMs, long operatingTimeMs) {
+        /** The time that a command has to reach its station. */
+        public static final long WINDOW_MS = 2_000;
+    }
+
     public PermitRecord withPermit(Permit newPermit) {
-        return new PermitRecord(newPermit, affectedSections, overriddenReasons, fieldCommand);
+        return new PermitRecord(newPermit, affectedSections, overriddenReasons, delivery);
+    }
+
+    public PermitRecord withAffectedSections(SectionSet sections) {
+        return new PermitRecord(permit, sections, overriddenReasons, delivery);
     }
 }

@@ -1,0 +1,305 @@
+package io.interlock.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Receipt;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.Submission;
+import io.interlock.core.api.User;
+import io.interlock.core.api.WhatIfRequest;
+import io.interlock.core.api.WhatIfResult;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.Verdict;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.state.log.PermitRecord.Delivery;
+import io.interlock.core.state.table.StationStream;
+import io.interlock.core.state.table.TrackedPermit;
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.topology.Command;
+import io.interlock.core.topology.Preview;
+import io.interlock.core.topology.SectionSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides commands and dispatches. */
+final class CommandDecider {
+    /** Openings may repeat on a device whose earlier commands are unresolved; this bounds them. */
+    private static final int MAX_COMMANDS_IN_FIELD_PER_DEVICE = 1_000;
+
+    private static final long BREAKER_OPERATING_TIME_MS = 10_000;
+    private static final long MOTOR_DRIVE_OPERATING_TIME_MS = 30_000;
+    private static final long SYNCHRONIZER_WAIT_MS = 600_000;
+
+    private final DecisionContext context;
+    private final InterlockState state;
+    private final GridModel model;
+    private final SafetyChecker checker;
+    private final List<String> notes = new ArrayList<>();
+
+    /** Creates a decider for one decision. */
+    CommandDecider(DecisionContext context) {
+        this.context = context;
+        state = context.state();
+        model = state.getModel();
+        checker = context.createChecker();
+    }
+
+    WhatIfResult previewCommand(WhatIfRequest request) {
+        Command command = resolveCommand(request.device(), request.action(), request.synchronize());
+        RuleOverride override = findUsableOverride(request.overrideId(), command);
+        List<Reason> reasons =
+                applyOverride(checker.checkCommand(command), override == null ? List.of() : override.reasons());
+        Preview preview = checker.getRuleChecker().previewCommand(command);
+        return new WhatIfResult(
+                reasons.isEmpty() ? Outcome.PERMITTED : Outcome.REFUSED,
+                state.getVersion(),
+                reasons,
+                List.copyOf(notes),
+                preview.colorChanges(),
+                preview.loadsLost());
+    }
+
+    EntryContent.Answer decideCommand(User user, Request.Command request) {
+        Command command = resolveCommand(request.device(), request.action(), request.synchronize());
+        String station = model.getSwitch(command.device()).station();
+        DecisionContext.requireAuthority(user, List.of(station));
+        DecisionContext.requireCapacity(
+                "unresolved commands on one device",
+                state.getTopology().getOutstanding(command.device()).size(),
+                MAX_COMMANDS_IN_FIELD_PER_DEVICE);
+        RuleOverride override = findUsableOverride(request.overrideId(), command);
+        List<Reason> overriddenReasons = override == null ? List.of() : override.reasons();
+        Verdict verdict = checker.checkCommand(command);
+        List<Reason> reasons = applyOverride(verdict, overriddenReasons);
+        if (reasons.isEmpty() && request.dispatch()) {
+            reasons = checkDeliverability(command);
+        }
+        if (!reasons.isEmpty()) {
+            return createAnswer(user, request, command, reasons, null);
+        }
+        if (override != null) {
+            notes.add("Override %s was requested by %s and approved by %s: %s"
+                    .formatted(override.id(), override.requestedBy(), override.approvedBy(), override.justification()));
+        }
+        Permit permit = new Permit(
+                context.createId(IdType.PERMIT),
+                PermitState.ISSUED,
+                context.createId(IdType.DECISION),
+                user.name(),
+                station,
+                request.device(),
+                command.action(),
+                command.synchronize(),
+                override == null ? null : override.id(),
+                state.getVersion(),
+                context.wallTimeMs(),
+                context.logTimeMs() + Permit.LIFETIME_MS,
+                "",
+                List.of());
+        PermitRecord record = request.dispatch()
+                ? dispatchPermit(permit, command)
+                : new PermitRecord(permit, verdict.affectedSections(), overriddenReasons, null);
+        return createAnswer(user, request, command, reasons, record);
+    }
+
+    EntryContent.Answer decideDispatch(User user, Request.Dispatch request) {
+        Permit permit = context.requirePermit(request.permitId());
+        if (!permit.holder().equals(user.name())) {
+            throw RejectedException.createForbidden(
+                    "Only its holder '" + permit.holder() + "' may dispatch permit " + permit.id());
+        }
+        DecisionContext.requireAuthority(user, List.of(permit.station()));
+        TrackedPermit tracked = context.getTables().permits().findPermit(permit.id());
+        if (tracked == null) {
+            // The device may have left the model since, so the refusal is built from the archived permit alone.
+            Target target = new Target(permit.station(), permit.device(), permit.action(), permit.synchronize());
+            return createAnswer(user, request, target, List.of(explainState(permit)), null);
+        }
+        Command command = context.getTables().permits().getCommand(permit);
+        if (permit.state() != PermitState.ISSUED) {
+            return createAnswer(user, request, command, List.of(explainState(permit)), null);
+        }
+        List<Reason> reasons = new ArrayList<>(checkSectionVersions(tracked.record(), command));
+        reasons.addAll(
+                applyOverride(checker.recheckPermit(permit), tracked.record().overriddenReasons()));
+        if (reasons.isEmpty()) {
+            reasons.addAll(checkDeliverability(command));
+        }
+        PermitRecord record = reasons.isEmpty()
+                ? dispatchPermit(permit, command)
+                : new PermitRecord(
+                        permit.withState(PermitState.VOIDED, reasons.getFirst().message()),
+                        SectionSet.EMPTY,
+                        List.of(),
+                        null);
+        return createAnswer(user, request, command, reasons, record);
+    }
+
+    private Command resolveCommand(String device, Action action, boolean synchronize) {
+        Command command = checker.resolveCommand(device, action, synchronize);
+        if (synchronize && !command.synchronize()) {
+            notes.add("synchronize was ignored: it applies only to closing a breaker with synchroCheck.");
+        }
+        return command;
+    }
+
+    private @Nullable RuleOverride findUsableOverride(@Nullable String overrideId, Command command) {
+        if (overrideId == null) {
+            return null;
+        }
+        DecisionContext.validateText("overrideId", overrideId, DecisionContext.MAX_NAME_LENGTH);
+        RuleOverride override = state.overrides.findValue(overrideId);
+        String defect;
+        if (override == null) {
+            defect = "it is used, expired or unknown";
+        } else if (override.approvedBy() == null) {
+            defect = "no second user has approved it";
+        } else if (!override.device().equals(model.getPoints().getId(command.device()))
+                || override.action() != command.action()
+                || override.synchronize() != command.synchronize()) {
+            defect = "it covers another command";
+        } else if (!context.hasAuthority(override.requestedBy(), override.station())
+                || !context.hasAuthority(override.approvedBy(), override.station())) {
+            defect = "one of its two users no longer has authority";
+        } else {
+            return override;
+        }
+        notes.add("Override " + overrideId + " does not apply: " + defect + ".");
+        return null;
+    }
+
+    /** Returns no reason if {@code overriddenReasons} cover the whole verdict, and otherwise all of its reasons. */
+    private List<Reason> applyOverride(Verdict verdict, List<Reason> overriddenReasons) {
+        for (String sensor : verdict.ignoredSensors()) {
+            notes.add("The " + model.describePoint(model.getPoints().requireIndex(sensor))
+                    + " is out of service and was ignored.");
+        }
+        if (overriddenReasons.isEmpty()) {
+            return verdict.reasons();
+        }
+        if (verdict.reasons().stream().allMatch(reason -> OverrideDecider.isCovered(reason, overriddenReasons))) {
+            verdict.reasons().forEach(reason -> notes.add("Overridden " + reason.code() + ": " + reason.message()));
+            return List.of();
+        }
+        notes.add("The override does not apply: it does not cover the current findings.");
+        return verdict.reasons();
+    }
+
+    private List<Reason> checkSectionVersions(PermitRecord record, Command command) {
+        long checkedVersion = record.permit().networkVersion();
+        for (int section : record.affectedSections().toArray()) {
+            long sectionVersion = context.getTables().grid().getSectionVersion(section);
+            if (sectionVersion > checkedVersion) {
+                String cause = model.describeSection(section) + " changed at version " + sectionVersion
+                        + ", after the permit was checked at version " + checkedVersion;
+                return List.of(Reason.of(ReasonCode.SECTION_CHANGED, checker.formatRefusal(command, cause)));
+            }
+        }
+        return List.of();
+    }
+
+    private List<Reason> checkDeliverability(Command command) {
+        return getStream(command).watermark() != null
+                ? List.of()
+                : List.of(Reason.of(
+                        ReasonCode.UNDELIVERABLE,
+                        checker.formatRefusal(
+                                command, "its station has never connected, so no command can be delivered")));
+    }
+
+    /**
+     * Fixes the deadline on the station's clock by extrapolating from the newest watermark, however old. A silent or
+     * lagging station therefore still accepts an emergency opening that reaches it in time.
+     */
+    private PermitRecord dispatchPermit(Permit permit, Command command) {
+        StationStream stream = getStream(command);
+        long deadlineBoundMs = stream.getAgeMs(context.logTimeMs()) + Delivery.WINDOW_MS;
+        long deadlineMs = requireNonNull(stream.watermark()).stationClockMs() + deadlineBoundMs;
+        FieldCommand fieldCommand = new FieldCommand(
+                permit.id(),
+                state.getIncarnation(),
+                permit.station(),
+                permit.device(),
+                permit.action(),
+                permit.synchronize(),
+                stream.epoch(),
+                deadlineMs);
+        long operatingTimeMs = (model.getSwitchKind(command.device()) == SwitchKind.BREAKER
+                        ? BREAKER_OPERATING_TIME_MS
+                        : MOTOR_DRIVE_OPERATING_TIME_MS)
+                + (command.synchronize() ? SYNCHRONIZER_WAIT_MS : 0);
+        return new PermitRecord(
+                permit.withState(PermitState.DISPATCHED, ""),
+                SectionSet.EMPTY,
+                List.of(),
+                new Delivery(fieldCommand, deadlineBoundMs, operatingTimeMs));
+    }
+
+    private StationStream getStream(Command command) {
+        return context.getTables().stations().getStream(model.getPointStation(command.device()));
+    }
+
+    private static Reason explainState(Permit permit) {
+        String subject = "Permit " + permit.id();
+        return switch (permit.state()) {
+            case EXPIRED -> Reason.of(ReasonCode.PERMIT_EXPIRED, subject + " has expired; request a new one.");
+            case CANCELLED -> Reason.of(ReasonCode.PERMIT_CANCELLED, subject + " was cancelled; request a new one.");
+            case VOIDED -> Reason.of(ReasonCode.SECTION_CHANGED, subject + " was voided. " + permit.detail());
+            default -> Reason.of(ReasonCode.PERMIT_USED, subject + " was already used and is " + permit.state() + ".");
+        };
+    }
+
+    private record Target(String station, String device, Action action, boolean synchronize) {}
+
+    private EntryContent.Answer createAnswer(
+            User user, Request request, Command command, List<Reason> reasons, @Nullable PermitRecord record) {
+        ModelDefinition.Switch device = model.getSwitch(command.device());
+        return createAnswer(
+                user,
+                request,
+                new Target(device.station(), device.id(), command.action(), command.synchronize()),
+                reasons,
+                record);
+    }
+
+    private EntryContent.Answer createAnswer(
+            User user, Request request, Target target, List<Reason> reasons, @Nullable PermitRecord record) {
+        Permit permit = reasons.isEmpty() ? requireNonNull(record).permit() : null;
+        Outcome outcome = Outcome.REFUSED;
+        String permitId = request instanceof Request.Dispatch dispatch ? dispatch.permitId() : null;
+        if (permit != null) {
+            outcome = permit.state() == PermitState.ISSUED ? Outcome.PERMITTED : Outcome.DISPATCHED;
+            permitId = permit.id();
+        }
+        Decision decision = new Decision(
+                context.createId(IdType.DECISION),
+                outcome,
+                state.getVersion(),
+                permit,
+                List.copyOf(reasons),
+                List.copyOf(notes),
+                false,
+                context.wallTimeMs(),
+                user.name(),
+                requireNonNull(request.requestId()),
+                target.station(),
+                target.device(),
+                target.action(),
+                target.synchronize(),
+                permitId);
+        return new EntryContent.Answer(new Receipt(new Submission(user.name(), request), decision), record);
+    }
+}

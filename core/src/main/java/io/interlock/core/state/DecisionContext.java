@@ -1,0 +1,69 @@
+package io.interlock.core.state;
+
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.User;
+import io.interlock.core.state.table.NetworkTables;
+import java.util.List;
+
+/** The inputs of one decision, and the checks that all kinds of request share. No timer is due at {@code logTimeMs}. */
+record DecisionContext(InterlockState state, ArchiveLookup archive, long logTimeMs, long wallTimeMs) {
+    static final int MAX_NAME_LENGTH = 256;
+    static final int MAX_TEXT_LENGTH = 2_000;
+
+    static void validateText(String field, String value, int maxLength) {
+        if (value.isBlank()) {
+            throw RejectedException.createInvalid(field + " must not be blank");
+        }
+        if (value.length() > maxLength) {
+            throw RejectedException.createInvalid(
+                    field + " has " + value.length() + " characters; the limit is " + maxLength);
+        }
+    }
+
+    static void requireCapacity(String elements, long count, int limit) {
+        if (count >= limit) {
+            throw RejectedException.createConflict("The limit of " + limit + " " + elements + " is reached");
+        }
+    }
+
+    /** Requires the right to operate in at least one of {@code stations}. */
+    static void requireAuthority(User user, List<String> stations) {
+        for (String station : stations) {
+            if (user.hasAuthority(station)) {
+                return;
+            }
+        }
+        throw RejectedException.createForbidden("User '" + user.name() + "' has no authority to operate in station '"
+                + String.join("' or '", stations) + "'");
+    }
+
+    /** Returns whether the user who gave the first of two signatures may still operate in {@code station}. */
+    boolean hasAuthority(String userName, String station) {
+        User user = state.findUser(userName);
+        return user != null && user.hasAuthority(station);
+    }
+
+    /** Returns the id of the resource that this decision's entry creates. */
+    String createId(IdType type) {
+        return type.formatId(state.getIncarnation(), state.getVersion() + 1);
+    }
+
+    NetworkTables getTables() {
+        return state.getTables();
+    }
+
+    SafetyChecker createChecker() {
+        return new SafetyChecker(getTables(), state.getTopology(), state.getRuleModes(), logTimeMs);
+    }
+
+    /** Returns the current value of an outstanding or ended permit. */
+    Permit requirePermit(String permitId) {
+        Permit outstanding = state.findOutstandingPermit(permitId);
+        Permit permit = outstanding != null ? outstanding : archive.findEndedPermit(permitId);
+        if (permit == null) {
+            throw RejectedException.createNotFound("permit", permitId);
+        }
+        return permit;
+    }
+}

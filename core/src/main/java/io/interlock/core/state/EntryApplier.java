@@ -1,0 +1,198 @@
+package io.interlock.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.Receipt;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.SensorOutage;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.Token;
+import io.interlock.core.api.Tokens;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.Transaction;
+import io.interlock.core.telemetry.FieldCommand;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one valid log entry: first the timers that its log time fires, then its content. It runs no rule. */
+final class EntryApplier {
+    private final InterlockState state;
+    private final Transaction transaction;
+    private List<FieldCommand> fieldCommands = List.of();
+    private @Nullable EncodedModel proposedModel;
+    private boolean modelChanged;
+
+    EntryApplier(InterlockState state, Transaction transaction) {
+        this.state = state;
+        this.transaction = transaction;
+    }
+
+    Effects applyContent(EntryContent content) {
+        if (state.isBootstrapped()) {
+            fireTimers(content);
+        }
+        switch (content) {
+            case EntryContent.NewTerm ignored -> {}
+            case EntryContent.Tick ignored -> {}
+            case EntryContent.Bootstrap bootstrap -> applyBootstrap(bootstrap);
+            case EntryContent.Restore restore -> {
+                state.incarnation = restore.incarnation();
+                state.getTables().applyRestore(transaction);
+            }
+            case EntryContent.Telemetry telemetry -> state.getTables().applyTelemetry(telemetry, transaction);
+            case EntryContent.Answer answer -> applyAnswer(answer);
+        }
+        Receipt receipt = content instanceof EntryContent.Answer answer ? answer.receipt() : null;
+        return new Effects(
+                true,
+                receipt,
+                transaction.getEvents(),
+                fieldCommands,
+                transaction.isTopologyChanged(),
+                proposedModel,
+                modelChanged);
+    }
+
+    private void fireTimers(EntryContent content) {
+        boolean isElapsedTimeUnknown = content instanceof EntryContent.Restore;
+        if (content instanceof EntryContent.NewTerm newTerm) {
+            state.getTables().permits().restartTimers(transaction.getLogTimeMs());
+            isElapsedTimeUnknown = newTerm.hasJumped();
+        }
+        long expiryLimitMs = isElapsedTimeUnknown ? Long.MAX_VALUE : transaction.getLogTimeMs();
+        RuleOverride.State endState =
+                content instanceof EntryContent.Restore ? RuleOverride.State.VOIDED : RuleOverride.State.EXPIRED;
+        state.getTables().fireTimers(expiryLimitMs, transaction);
+        state.overrides.fireTimers(expiryLimitMs, override -> applyOverride(override.withState(endState)));
+        state.proposals.fireTimers(
+                expiryLimitMs, proposal -> endProposal(proposal.change().withState(AdminChange.State.EXPIRED, null)));
+    }
+
+    private void applyBootstrap(EntryContent.Bootstrap bootstrap) {
+        state.incarnation = bootstrap.incarnation();
+        state.ruleModes = bootstrap.rules();
+        state.tables = NetworkTables.createEmpty(state.models.getCompiledModel(bootstrap.model()));
+        List<UserDirectory.Credential> credentials = new ArrayList<>();
+        for (EntryContent.Account account : bootstrap.accounts()) {
+            for (String hash : account.tokenHashes()) {
+                Token token = new Token(
+                        formatTokenId() + "-" + credentials.size(),
+                        account.user().name(),
+                        "initial",
+                        false);
+                credentials.add(new UserDirectory.Credential(token, hash));
+            }
+        }
+        state.users = new UserDirectory(
+                bootstrap.accounts().stream().map(EntryContent.Account::user).toList(), credentials);
+        modelChanged = true;
+    }
+
+    private void applyAnswer(EntryContent.Answer answer) {
+        Request request = answer.receipt().submission().request();
+        switch (answer.receipt().reply()) {
+            case Decision decision -> applyDecision(decision, answer.permit());
+            case Permit permit -> state.getTables().permits().applyPermit(permit, transaction);
+            case RuleOverride override -> applyOverride(override);
+            case Tag tag -> state.getTables().tags().applyTag(tag, transaction);
+            case AdminChange change -> applyChange(change, request);
+            case Token token ->
+                applyToken(token, request instanceof Request.IssueOwnToken issue ? issue.tokenHash() : null);
+            default -> {}
+        }
+    }
+
+    private void applyDecision(Decision decision, @Nullable PermitRecord record) {
+        transaction.emitEvent(decision);
+        if (record == null) {
+            return;
+        }
+        state.getTables().permits().applyRecord(record, transaction);
+        String overrideId = record.permit().overrideId();
+        RuleOverride override = overrideId == null ? null : state.overrides.findValue(overrideId);
+        if (override != null) {
+            applyOverride(override.markConsumed(record.permit().id()));
+        }
+        if (record.delivery() != null) {
+            fieldCommands = List.of(record.delivery().command());
+        }
+    }
+
+    private void applyOverride(RuleOverride override) {
+        if (override.state() == RuleOverride.State.REQUESTED || override.state() == RuleOverride.State.APPROVED) {
+            state.overrides.putValue(override);
+        } else {
+            state.overrides.removeValue(override.id());
+        }
+        transaction.emitEvent(override);
+    }
+
+    /** Adds {@code token}, or revokes it if {@code hash} is null. */
+    private void applyToken(Token token, @Nullable String hash) {
+        state.users = hash == null ? state.users.withoutToken(token.id()) : state.users.withToken(token, hash);
+        transaction.emitEvent(token);
+    }
+
+    private void applyChange(AdminChange change, Request request) {
+        if (change.state() == AdminChange.State.PROPOSED) {
+            proposedModel = request instanceof Request.ProposeModel proposal ? proposal.model() : null;
+            state.proposals.putValue(new Proposal(change, proposedModel));
+            transaction.emitEvent(change);
+            return;
+        }
+        if (request instanceof Request.ApproveChange approval) {
+            applyProposal(requireNonNull(state.proposals.findValue(change.id())), approval);
+        }
+        endProposal(change);
+    }
+
+    private void endProposal(AdminChange change) {
+        state.proposals.removeValue(change.id());
+        transaction.emitEvent(change);
+    }
+
+    private void applyProposal(Proposal proposal, Request.ApproveChange approval) {
+        NetworkTables tables = state.getTables();
+        switch (proposal.change().action()) {
+            case AdminAction.SetRuleMode setting -> state.ruleModes = setting.applyTo(state.ruleModes);
+            case AdminAction.CreateUser creation -> state.users = state.users.withUser(creation.user());
+            case AdminAction.UpdateUser update -> state.users = state.users.withUser(update.user());
+            case AdminAction.IssueToken issue ->
+                applyToken(
+                        new Token(formatTokenId(), issue.user(), issue.label(), false),
+                        Tokens.joinShares(issue.tokenShareHash(), requireNonNull(approval.tokenShareHash())));
+            case AdminAction.SuspendSensor suspension -> {
+                long expiryMs = transaction.getLogTimeMs() + suspension.durationSeconds() * 1_000;
+                tables.applyOutage(
+                        suspension.sensor(),
+                        new SensorOutage(suspension.sensor(), approval.changeId(), expiryMs),
+                        transaction);
+            }
+            case AdminAction.ResumeSensor resumption -> tables.applyOutage(resumption.sensor(), null, transaction);
+            case AdminAction.RemoveTagOwner removal ->
+                tables.tags()
+                        .applyTag(
+                                requireNonNull(tables.tags().findTag(removal.tagId()))
+                                        .withoutOwner(removal.owner()),
+                                transaction);
+            case AdminAction.ActivateModel ignored -> {
+                state.tables = tables.activateModel(
+                        state.models.getCompiledModel(requireNonNull(proposal.model())), transaction);
+                modelChanged = true;
+            }
+        }
+    }
+
+    private String formatTokenId() {
+        return IdType.TOKEN.formatId(state.incarnation, transaction.getVersion());
+    }
+}

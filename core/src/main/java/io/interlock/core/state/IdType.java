@@ -1,0 +1,21 @@
+package io.interlock.core.state;
+
+/** The kinds of generated id. An id names the incarnation and the entry that created it, so it is never reused. */
+enum IdType {
+    DECISION("d"),
+    PERMIT("p"),
+    OVERRIDE("o"),
+    TAG("t"),
+    CHANGE("c"),
+    TOKEN("k");
+
+    private final String prefix;
+
+    IdType(String prefix) {
+        this.prefix = prefix;
+    }
+
+    String formatId(long incarnation, long version) {
+        return prefix + "-" + Long.toString(incarnation, Character.MAX_RADIX) + "-" + version;
+    }
+}

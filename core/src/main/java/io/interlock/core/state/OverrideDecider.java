@@ -1,0 +1,88 @@
+package io.interlock.core.state;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.User;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.RuleMode;
+import java.util.HashSet;
+import java.util.List;
+
+/** Decides the request and the approval of an override. */
+final class OverrideDecider {
+    private static final int MAX_OVERRIDE_COUNT = 20_000;
+
+    private final DecisionContext context;
+
+    OverrideDecider(DecisionContext context) {
+        this.context = context;
+    }
+
+    /** Returns whether {@code reason} is one of {@code overriddenReasons}, with no further load. */
+    static boolean isCovered(Reason reason, List<Reason> overriddenReasons) {
+        return isOverridable(reason)
+                && overriddenReasons.stream()
+                        .anyMatch(overridden -> overridden.code() == reason.code()
+                                && new HashSet<>(overridden.loads()).containsAll(reason.loads()));
+    }
+
+    private static boolean isOverridable(Reason reason) {
+        return reason.mode() == RuleMode.OVERRIDABLE && !reason.dependsOnUnknown();
+    }
+
+    RuleOverride requestOverride(User user, Request.RequestOverride request) {
+        DecisionContext.validateText("justification", request.justification(), DecisionContext.MAX_TEXT_LENGTH);
+        Decision decision = context.archive().findDecision(request.decisionId());
+        if (decision == null) {
+            throw RejectedException.createNotFound("decision", request.decisionId());
+        }
+        DecisionContext.requireAuthority(user, List.of(decision.station()));
+        String subject = "Decision " + decision.decisionId() + " cannot be overridden: ";
+        if (decision.outcome() != Outcome.REFUSED) {
+            throw RejectedException.createConflict(subject + "its outcome is " + decision.outcome());
+        }
+        for (Reason reason : decision.reasons()) {
+            if (!isOverridable(reason)) {
+                throw RejectedException.createConflict(subject
+                        + reason.code()
+                        + (reason.mode() == RuleMode.OVERRIDABLE ? " depends on an unknown reading" : " is locked"));
+            }
+        }
+        DecisionContext.requireCapacity(
+                "open overrides", context.state().overrides.size(), MAX_OVERRIDE_COUNT);
+        return new RuleOverride(
+                context.createId(IdType.OVERRIDE),
+                RuleOverride.State.REQUESTED,
+                decision.decisionId(),
+                decision.station(),
+                decision.device(),
+                decision.action(),
+                decision.synchronize(),
+                decision.reasons(),
+                request.justification(),
+                user.name(),
+                null,
+                context.logTimeMs() + RuleOverride.LIFETIME_MS,
+                null);
+    }
+
+    RuleOverride approveOverride(User user, Request.ApproveOverride request) {
+        RuleOverride override = context.state().overrides.findValue(request.overrideId());
+        if (override == null) {
+            throw RejectedException.createNotFound("open override", request.overrideId());
+        }
+        DecisionContext.requireAuthority(user, List.of(override.station()));
+        if (override.requestedBy().equals(user.name())) {
+            throw RejectedException.createForbidden("User '" + user.name() + "' requested override " + override.id()
+                    + "; a second user must approve it");
+        }
+        if (override.approvedBy() != null && !override.approvedBy().equals(user.name())) {
+            throw RejectedException.createConflict(
+                    "Override " + override.id() + " is already approved by '" + override.approvedBy() + "'");
+        }
+        return override.markApproved(user.name());
+    }
+}

@@ -1,0 +1,137 @@
+package io.interlock.core.state;
+
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.api.User;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.RuleMode;
+import io.interlock.core.state.table.TagTable;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Decides requests on tags. A tag is rejected while a dispatched command could violate it, since that command cannot be
+ * recalled. An ISSUED permit is no obstacle to a tag or hold: its dispatch checks the tags again.
+ */
+final class TagDecider {
+    private static final int MAX_TAG_COUNT = 20_000;
+    private static final int MAX_OWNER_COUNT = 100;
+
+    private final DecisionContext context;
+    private final GridModel model;
+
+    TagDecider(DecisionContext context) {
+        this.context = context;
+        model = context.state().getModel();
+    }
+
+    Tag addTag(User user, Request.AddTag request) {
+        DecisionContext.validateText("note", request.note(), DecisionContext.MAX_TEXT_LENGTH);
+        List<String> targetIds = Stream.of(request.device(), request.node(), request.line())
+                .filter(Objects::nonNull)
+                .toList();
+        boolean isOnDevice = request.kind() == TagKind.DO_NOT_OPERATE;
+        if (targetIds.size() != 1 || isOnDevice != (request.device() != null)) {
+            throw RejectedException.createInvalid("A " + request.kind() + " tag must name "
+                    + (isOnDevice ? "a device, and no node or line" : "either a node or a line, and no device"));
+        }
+        int target = TagTable.findTarget(
+                createTag(user, request, List.of()), context.getTables().grid().getCompiledModel());
+        if (target == IdIndex.ABSENT) {
+            String sectionType = request.line() == null ? "node" : "line";
+            throw RejectedException.createNotFound(isOnDevice ? "switch" : sectionType, targetIds.getFirst());
+        }
+        List<String> stations = isOnDevice
+                ? List.of(model.getSwitch(target).station())
+                : model.getSectionNodes(model.getNodeSection(target))
+                        .intStream()
+                        .mapToObj(node -> model.getNode(node).station())
+                        .distinct()
+                        .toList();
+        DecisionContext.requireAuthority(user, stations);
+        DecisionContext.requireCapacity("tags", context.getTables().tags().size(), MAX_TAG_COUNT);
+        List<String> obstacles = findObstacles(request.kind(), target);
+        if (!obstacles.isEmpty()) {
+            throw RejectedException.createConflict(
+                    "The " + request.kind() + " tag cannot be added. " + String.join(" ", obstacles));
+        }
+        return createTag(user, request, stations);
+    }
+
+    Tag joinTag(User user, Request.JoinTag request) {
+        Tag tag = requireTag(request.tagId());
+        DecisionContext.requireAuthority(user, tag.stations());
+        DecisionContext.requireCapacity("owners of a tag", tag.owners().size(), MAX_OWNER_COUNT);
+        return tag.withOwner(user.name());
+    }
+
+    Tag removeTag(User user, Request.RemoveTag request) {
+        Tag tag = requireTag(request.tagId());
+        if (!tag.owners().contains(user.name())) {
+            throw RejectedException.createForbidden("User '" + user.name() + "' is not an owner of tag " + tag.id()
+                    + "; its owners are " + tag.owners());
+        }
+        return tag.withoutOwner(user.name());
+    }
+
+    Tag requireTag(String tagId) {
+        Tag tag = context.getTables().tags().findTag(tagId);
+        if (tag == null) {
+            throw RejectedException.createNotFound("tag", tagId);
+        }
+        return tag;
+    }
+
+    private List<String> findObstacles(TagKind kind, int target) {
+        SafetyChecker checker = context.createChecker();
+        return switch (kind) {
+            case DO_NOT_OPERATE -> {
+                List<String> pendingDevices = context.state()
+                        .getStationLink(model.getPointStation(target))
+                        .pendingDevices();
+                yield pendingDevices.contains(model.getPoints().getId(target))
+                        ? List.of("The station is still executing a command on the device.")
+                        : context.getTables().permits().getPermitsInField(target).stream()
+                                .limit(1)
+                                .map(tracked -> describePermit(tracked.getPermit(), "move the device"))
+                                .toList();
+            }
+            case HOLD ->
+                Stream.ofNullable(checker.findEnergizingPermit(model.getNodeSection(target)))
+                        .map(permit -> describePermit(permit, "energize the section"))
+                        .toList();
+            case PORTABLE_EARTH ->
+                checker.getRuleChecker().checkPortableEarth(target).stream()
+                        // No switching can clear EARTH_BOUNDARY_LOAD, and a tag has no override.
+                        .filter(reason ->
+                                reason.mode() == RuleMode.LOCKED || reason.code() != ReasonCode.EARTH_BOUNDARY_LOAD)
+                        .map(Reason::message)
+                        .toList();
+        };
+    }
+
+    private static String describePermit(Permit permit, String effect) {
+        return "Permit %s of %s on device '%s' is %s and may still %s."
+                .formatted(permit.id(), permit.holder(), permit.device(), permit.state(), effect);
+    }
+
+    private Tag createTag(User user, Request.AddTag request, List<String> stations) {
+        return new Tag(
+                context.createId(IdType.TAG),
+                request.kind(),
+                request.device(),
+                request.node(),
+                request.line(),
+                stations,
+                request.note(),
+                context.wallTimeMs(),
+                List.of(user.name()));
+    }
+}

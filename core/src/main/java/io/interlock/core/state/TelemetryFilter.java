@@ -1,0 +1,161 @@
+package io.interlock.core.state;
+
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.table.StationStream;
+import io.interlock.core.state.table.StationStream.Coverage;
+import io.interlock.core.state.table.StationTable;
+import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.telemetry.StationReport.Watermark;
+import io.interlock.core.telemetry.TelemetryBatch;
+import io.interlock.core.telemetry.TelemetryResult;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reduces one gateway batch to what may be logged: reports that continue a station's applied stream without a gap, or
+ * replace it with a snapshot, less what the other gateway has already delivered.
+ */
+final class TelemetryFilter {
+    /** Up to this age of the readings, a gap is left for the other gateway to cover, which keeps section versions. */
+    private static final long GAP_WAIT_MS = 750;
+
+    private final InterlockState state;
+    private final IdIndex stationIds;
+    private final StationTable stations;
+    private final String gateway;
+    private final long logTimeMs;
+    private final ReportTrimmer trimmer;
+    private final Consumer<EntryContent> sink;
+    private final Set<String> snapshotRequests = new LinkedHashSet<>();
+    private final List<StationReport> acceptedReports = new ArrayList<>();
+    private final BitSet acceptedStations = new BitSet();
+
+    /** Creates a filter for one batch. {@code sink} must apply each entry to {@code state} before it returns. */
+    TelemetryFilter(InterlockState state, String gateway, long logTimeMs, Consumer<EntryContent> sink) {
+        this.state = state;
+        this.gateway = gateway;
+        this.logTimeMs = logTimeMs;
+        this.sink = sink;
+        stationIds = state.getModel().getStations();
+        stations = state.getTables().stations();
+        trimmer = new ReportTrimmer(state);
+    }
+
+    TelemetryResult filterBatch(TelemetryBatch batch) {
+        for (StationReport report : batch.reports()) {
+            int station = stationIds.findIndex(report.station());
+            if (station == IdIndex.ABSENT) {
+                trimmer.addProblem(report, "it is not in the model");
+            } else if (trimmer.isWellFormed(report)) {
+                if (acceptedStations.get(station)) {
+                    // A station's second report is judged against the state after its first.
+                    emitEntry(List.of(), List.of());
+                }
+                filterReport(station, report);
+            }
+        }
+        Set<String> linksUp = new LinkedHashSet<>(batch.linksUp());
+        Stream<String> linksDown = batch.hasAllLinks()
+                ? IntStream.range(0, stationIds.size())
+                        .mapToObj(stationIds::getId)
+                        .filter(station -> !linksUp.contains(station))
+                : batch.linksDown().stream();
+        emitEntry(selectByLink(linksUp.stream(), false), selectByLink(linksDown, true));
+        return new TelemetryResult(List.copyOf(snapshotRequests), trimmer.getProblems());
+    }
+
+    private void filterReport(int station, StationReport report) {
+        StationStream stream = stations.getStream(station);
+        Watermark watermark = findNewerWatermark(stream, report);
+        boolean isSameEpoch = stream.hasEpoch(report.epoch());
+        boolean hasGap = !isSameEpoch || report.fromSequence() > stream.sequence();
+        if (hasGap && isSameEpoch && isCoveredByOtherGateway(stream)) {
+            return;
+        }
+        boolean usesSnapshot = hasCurrentSnapshot(report)
+                && (isSameEpoch ? report.toSequence() >= stream.sequence() : isLaterEpoch(stream, watermark));
+        if (usesSnapshot) {
+            snapshotRequests.remove(report.station());
+        } else if (hasGap
+                || stream.coverage() != Coverage.COMPLETE
+                || (report.snapshot() != null && !stream.pendingDevices().isEmpty())) {
+            snapshotRequests.add(report.station());
+        }
+        boolean continuesStream =
+                !hasGap && stream.isContiguous() && (report.toSequence() > stream.sequence() || watermark != null);
+        if (usesSnapshot || continuesStream) {
+            acceptedReports.add(trimmer.trimReport(
+                    station, report, hasGap ? report.fromSequence() : stream.sequence(), usesSnapshot, watermark));
+            acceptedStations.set(station);
+        }
+    }
+
+    private boolean isCoveredByOtherGateway(StationStream stream) {
+        return stream.coverage() == Coverage.COMPLETE
+                && stream.watermark() != null
+                && stream.getAgeMs(logTimeMs) <= GAP_WAIT_MS
+                && stream.pendingDevices().isEmpty()
+                && stream.gateways().stream().anyMatch(other -> !other.equals(gateway));
+    }
+
+    private boolean hasCurrentSnapshot(StationReport report) {
+        StationReport.Snapshot snapshot = report.snapshot();
+        if (snapshot != null && snapshot.incarnation() != state.getIncarnation()) {
+            trimmer.addProblem(
+                    report,
+                    "its snapshot names incarnation " + snapshot.incarnation() + ", expected "
+                            + state.getIncarnation());
+            return false;
+        }
+        return snapshot != null;
+    }
+
+    /**
+     * Epochs have no order. But an epoch that answered a probe sent after the applied epoch's last data arrived cannot
+     * be the earlier one, so adopting it never reverts a reading.
+     */
+    private static boolean isLaterEpoch(StationStream stream, @Nullable Watermark watermark) {
+        return stream.coverage() == Coverage.NONE || (watermark != null && watermark.logTimeMs() > stream.lastDataMs());
+    }
+
+    private @Nullable Watermark findNewerWatermark(StationStream stream, StationReport report) {
+        Watermark watermark = report.watermark();
+        if (watermark == null || watermark.term() != state.getTerm()) {
+            return null;
+        }
+        if (watermark.logTimeMs() > logTimeMs) {
+            trimmer.addProblem(report, "its watermark is " + (watermark.logTimeMs() - logTimeMs) + " ms in the future");
+            return null;
+        }
+        return stream.watermark() == null
+                        || watermark.logTimeMs() > stream.watermark().logTimeMs()
+                ? watermark
+                : null;
+    }
+
+    private List<String> selectByLink(Stream<String> candidates, boolean isLinked) {
+        return candidates
+                .filter(stationId -> {
+                    int station = stationIds.findIndex(stationId);
+                    return station != IdIndex.ABSENT
+                            && stations.getStream(station).gateways().contains(gateway) == isLinked;
+                })
+                .toList();
+    }
+
+    private void emitEntry(List<String> linksUp, List<String> linksDown) {
+        if (!acceptedReports.isEmpty() || !linksUp.isEmpty() || !linksDown.isEmpty()) {
+            sink.accept(new EntryContent.Telemetry(gateway, List.copyOf(acceptedReports), linksUp, linksDown));
+            acceptedReports.clear();
+            acceptedStations.clear();
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.interlock.core.state.table;
+
+import io.interlock.core.api.EncodedModel;
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.ModelDefinition;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntToLongFunction;
+
+/**
+ * A model with a 64-bit fingerprint of each point and section. The fingerprints are computed off the state thread, so
+ * that activation matches two models by integer lookups alone.
+ */
+public final class CompiledModel {
+    private final EncodedModel encoded;
+    private final GridModel grid;
+    private final Fingerprints points;
+    private final Fingerprints sections;
+    private final Map<String, ModelDefinition.Branch> lines = new HashMap<>();
+
+    public CompiledModel(EncodedModel encoded, GridModel grid) {
+        this.encoded = encoded;
+        this.grid = grid;
+        points = new Fingerprints(grid.getPoints().size(), point -> hashPoint(grid, point));
+        sections = new Fingerprints(
+                grid.getSectionCount(),
+                section -> grid.getSectionNodes(section)
+                        .intStream()
+                        .mapToLong(node -> hashNode(grid, node))
+                        .sum());
+        grid.getDefinition().lines().forEach(line -> lines.put(line.id(), line));
+    }
+
+    public EncodedModel getEncoded() {
+        return encoded;
+    }
+
+    public GridModel getGrid() {
+        return grid;
+    }
+
+    /** Returns the first node of the line {@code lineId}, or {@link IdIndex#ABSENT}. */
+    public int findLineNode(String lineId) {
+        ModelDefinition.Branch line = lines.get(lineId);
+        return line == null
+                ? IdIndex.ABSENT
+                : grid.getNodes().findIndex(line.nodes().getFirst());
+    }
+
+    /** Returns the point of {@code other} with the id, station and kind of {@code point}, or {@link IdIndex#ABSENT}. */
+    public int findEqualPoint(int point, CompiledModel other) {
+        return other.points.indices.get(points.values[point]);
+    }
+
+    /** Returns the section of {@code other} with the nodes and equipment of {@code section}, or {@link IdIndex#ABSENT}. */
+    public int findEqualSection(int section, CompiledModel other) {
+        return other.sections.indices.get(sections.values[section]);
+    }
+
+    private static long hashPoint(GridModel grid, int point) {
+        // The nominal voltage determines a sensor's threshold, and so the meaning of its reading.
+        String kind = grid.isSwitch(point)
+                ? grid.getSwitchKind(point).name()
+                : Double.toString(grid.getNode(grid.getNode1(point)).nominalKv());
+        return hashTexts(kind, grid.getPoints().getId(point), grid.getStations().getId(grid.getPointStation(point)));
+    }
+
+    /** Sums the hashes of the attached equipment, so that the order of the model's lists does not matter. */
+    private static long hashNode(GridModel grid, int node) {
+        ModelDefinition.Node definition = grid.getNode(node);
+        long sum = hashTexts(definition.id(), definition.station(), Double.toString(definition.nominalKv()));
+        Adjacency adjacency = grid.getAdjacency();
+        for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+            long edgeHash =
+                    hashTexts(adjacency.getKind(edge).name(), grid.getNodes().getId(adjacency.getTarget(edge)));
+            if (adjacency.getKind(edge).isSwitch()) {
+                int device = adjacency.getElement(edge);
+                edgeHash += hashPoint(grid, device)
+                        + Boolean.hashCode(grid.getSwitch(device).synchroCheck());
+            }
+            sum += HashCommon.murmurHash3(edgeHash);
+        }
+        for (int point : grid.getShuntPoints(node)) {
+            sum += hashPoint(grid, point);
+        }
+        for (int load : grid.getNodeLoads(node)) {
+            sum += hashTexts("load", grid.getLoads().getId(load));
+        }
+        for (int index : grid.getNodeSources(node)) {
+            ModelDefinition.Source source = grid.getDefinition().sources().get(index);
+            sum += hashTexts("source", source.id(), Objects.toString(source.externalNetwork(), ""));
+        }
+        return HashCommon.murmurHash3(sum);
+    }
+
+    private static long hashTexts(String... texts) {
+        long hash = 1;
+        for (String text : texts) {
+            for (int index = 0; index < text.length(); index++) {
+                hash = HashCommon.mix(hash + text.charAt(index));
+            }
+            hash = HashCommon.murmurHash3(hash + text.length());
+        }
+        return hash;
+    }
+
+    private static final class Fingerprints {
+        private final long[] values;
+        private final Long2IntOpenHashMap indices;
+
+        Fingerprints(int count, IntToLongFunction hashFunction) {
+            values = new long[count];
+            indices = new Long2IntOpenHashMap(count);
+            indices.defaultReturnValue(IdIndex.ABSENT);
+            for (int index = 0; index < count; index++) {
+                values[index] = hashFunction.applyAsLong(index);
+                indices.put(values[index], index);
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.interlock.core.state.table;
+
+import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.SensorOutage;
+import io.interlock.core.api.Tag;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.log.EntryContent;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the replicated state that is indexed by the active model, and is rebuilt when that model changes. */
+public record NetworkTables(
+        VersionedTopology grid,
+        StationTable stations,
+        PermitTable permits,
+        TagTable tags,
+        TimedTable<SensorOutage> outages) {
+    /**
+     * The stored form. Lists without ids follow the indices of {@code model}.
+     *
+     * @param reportedValues one code for each point, in Base64
+     */
+    public record Snapshot(
+            EncodedModel model,
+            List<Long> sectionVersions,
+            String reportedValues,
+            List<StationStream> streams,
+            List<TrackedPermit> permits,
+            List<Tag> tags,
+            List<SensorOutage> outages) {}
+
+    public static NetworkTables createEmpty(CompiledModel model) {
+        VersionedTopology grid =
+                new VersionedTopology(model, new long[model.getGrid().getSectionCount()]);
+        return assembleTables(grid, StationTable.createEmpty(grid), new PermitTable(grid), List.of(), List.of());
+    }
+
+    public static NetworkTables fromSnapshot(Snapshot snapshot, CompiledModel model, long logTimeMs) {
+        VersionedTopology grid = new VersionedTopology(
+                model,
+                snapshot.sectionVersions().stream().mapToLong(Long::longValue).toArray());
+        StationTable stations = StationTable.loadTable(
+                grid, snapshot.streams(), Base64.getDecoder().decode(snapshot.reportedValues()), logTimeMs);
+        PermitTable permits = new PermitTable(grid);
+        snapshot.permits().forEach(permits::storePermit);
+        return assembleTables(grid, stations, permits, snapshot.tags(), snapshot.outages());
+    }
+
+    private static NetworkTables assembleTables(
+            VersionedTopology grid,
+            StationTable stations,
+            PermitTable permits,
+            List<Tag> tags,
+            List<SensorOutage> outages) {
+        NetworkTables tables = new NetworkTables(
+                grid,
+                stations,
+                permits,
+                new TagTable(grid),
+                new TimedTable<>(SensorOutage::sensor, SensorOutage::expiresAtLogTimeMs));
+        tags.forEach(tables.tags::storeTag);
+        outages.forEach(outage -> tables.storeOutage(outage.sensor(), outage));
+        return tables;
+    }
+
+    public Snapshot createSnapshot() {
+        return new Snapshot(
+                grid.getCompiledModel().getEncoded(),
+                grid.getSectionVersions(),
+                Base64.getEncoder().encodeToString(stations.getReportedCodes()),
+                stations.getStreams(),
+                permits.getPermits(),
+                tags.getTags(),
+                outages.getValues());
+    }
+
+    public NetworkTables copy() {
+        VersionedTopology gridCopy = grid.copy();
+        return new NetworkTables(
+                gridCopy, stations.copy(gridCopy), permits.copy(gridCopy), tags.copy(gridCopy), outages.copy());
+    }
+
+    /** Returns the tables for {@code model}, which must contain each tag's target and each dispatched device. */
+    public NetworkTables activateModel(CompiledModel model, Transaction transaction) {
+        VersionedTopology next = grid.migrateVersions(model, transaction.getVersion());
+        List<SensorOutage> remainingOutages = outages.getValues().stream()
+                .filter(outage ->
+                        grid.getCompiledModel().findEqualPoint(getPoint(outage.sensor()), model) != IdIndex.ABSENT)
+                .toList();
+        transaction.markTopologyChanged();
+        return assembleTables(
+                next,
+                stations.migrateTable(next, transaction.getLogTimeMs()),
+                permits.migrateTable(next, transaction),
+                tags.getTags(),
+                remainingOutages);
+    }
+
+    public void applyTelemetry(EntryContent.Telemetry telemetry, Transaction transaction) {
+        new TelemetryApplier(this, transaction).applyTelemetry(telemetry);
+    }
+
+    public void applyRestore(Transaction transaction) {
+        permits.applyRestore(transaction);
+        stations.resetStreams(transaction);
+    }
+
+    /** Takes {@code sensor} out of service, or returns it to service if {@code outage} is null. */
+    public void applyOutage(String sensor, @Nullable SensorOutage outage, Transaction transaction) {
+        storeOutage(sensor, outage);
+        grid.markPointChanged(getPoint(sensor), transaction);
+    }
+
+    public boolean isTimerDue(long logTimeMs) {
+        return stations.isTimerDue(logTimeMs) || permits.isTimerDue(logTimeMs) || outages.isTimerDue(logTimeMs);
+    }
+
+    /** Fires the timers that are due at the transaction's time, and ends the outages due by {@code outageLimitMs}. */
+    public void fireTimers(long outageLimitMs, Transaction transaction) {
+        stations.fireTimers(transaction);
+        permits.fireTimers(transaction);
+        outages.fireTimers(outageLimitMs, outage -> applyOutage(outage.sensor(), null, transaction));
+    }
+
+    private void storeOutage(String sensor, @Nullable SensorOutage outage) {
+        if (outage == null) {
+            outages.removeValue(sensor);
+        } else {
+            outages.putValue(outage);
+        }
+        grid.getTopology().setOutOfService(getPoint(sensor), outage != null);
+    }
+
+    private int getPoint(String pointId) {
+        return grid.getModel().getPoints().requireIndex(pointId);
+    }
+}

@@ -1,0 +1,251 @@
+package io.interlock.core.state.table;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.telemetry.CommandStatus;
+import io.interlock.core.telemetry.StationReport.CommandReport;
+import io.interlock.core.topology.Command;
+import io.interlock.core.topology.OutstandingCommand;
+import io.interlock.core.topology.Reading;
+import io.interlock.core.topology.SectionSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The outstanding permits and their life cycle. A permit that ends is emitted as an event and removed. */
+public final class PermitTable {
+    private final VersionedTopology grid;
+    private final GridModel model;
+    private final TimedTable<TrackedPermit> permits;
+    /** For each station, the device of each dispatched command. A stored list is never modified. */
+    private final Int2ObjectOpenHashMap<IntList> devicesInField;
+
+    PermitTable(VersionedTopology grid) {
+        this(grid, createTimedTable(grid.getModel()), new Int2ObjectOpenHashMap<>());
+    }
+
+    private PermitTable(
+            VersionedTopology grid, TimedTable<TrackedPermit> permits, Int2ObjectOpenHashMap<IntList> devicesInField) {
+        this.grid = grid;
+        this.model = grid.getModel();
+        this.permits = permits;
+        this.devicesInField = devicesInField;
+    }
+
+    private static TimedTable<TrackedPermit> createTimedTable(GridModel model) {
+        return new TimedTable<>(tracked -> tracked.getPermit().id(), tracked -> computeDueTimeMs(model, tracked));
+    }
+
+    private static long computeDueTimeMs(GridModel model, TrackedPermit tracked) {
+        Permit permit = tracked.getPermit();
+        if (permit.state() == PermitState.ISSUED) {
+            return permit.expiresAtLogTimeMs();
+        }
+        if (permit.state() == PermitState.DISPATCHED) {
+            return tracked.getDoubtTimeMs();
+        }
+        boolean isLoadBreaking = model.getSwitchKind(model.getPoints().requireIndex(permit.device()))
+                .isLoadBreaking();
+        return isLoadBreaking && !tracked.unprotected() ? tracked.getOperationEndMs() : TimedTable.NEVER;
+    }
+
+    PermitTable copy(VersionedTopology gridCopy) {
+        return new PermitTable(gridCopy, permits.copy(), devicesInField.clone());
+    }
+
+    /** Returns this table for another model, and voids each ISSUED permit with an affected section that differs. */
+    PermitTable migrateTable(VersionedTopology next, Transaction transaction) {
+        PermitTable table = new PermitTable(next);
+        for (TrackedPermit tracked : permits.getValues()) {
+            int[] sections = tracked.record().affectedSections().toArray();
+            boolean isUnchanged = true;
+            for (int index = 0; index < sections.length; index++) {
+                sections[index] = grid.getCompiledModel().findEqualSection(sections[index], next.getCompiledModel());
+                isUnchanged &= sections[index] != IdIndex.ABSENT;
+            }
+            if (isUnchanged) {
+                table.storePermit(tracked.withRecord(tracked.record().withAffectedSections(SectionSet.of(sections))));
+            } else {
+                transaction.emitEvent(tracked.getPermit()
+                        .withState(PermitState.VOIDED, "A model update changed an affected section."));
+            }
+        }
+        return table;
+    }
+
+    public int size() {
+        return permits.size();
+    }
+
+    public @Nullable TrackedPermit findPermit(String permitId) {
+        return permits.findValue(permitId);
+    }
+
+    public List<TrackedPermit> getPermits() {
+        return permits.getValues();
+    }
+
+    public List<TrackedPermit> getPermitsInField() {
+        return getPermits().stream()
+                .filter(tracked -> tracked.getPermit().state().isInField())
+                .toList();
+    }
+
+    /** Returns the DISPATCHED and IN_DOUBT permits of {@code device}. */
+    public List<TrackedPermit> getPermitsInField(int device) {
+        if (!getDevicesInField(model.getPointStation(device)).contains(device)) {
+            return List.of();
+        }
+        return grid.getTopology().getOutstanding(device).stream()
+                .filter(OutstandingCommand::dispatched)
+                .map(outstanding -> requireNonNull(findPermit(outstanding.permitId())))
+                .toList();
+    }
+
+    IntList getDevicesInField(int station) {
+        return devicesInField.getOrDefault(station, IntList.of());
+    }
+
+    public Command getCommand(Permit permit) {
+        return new Command(model.getPoints().requireIndex(permit.device()), permit.action(), permit.synchronize());
+    }
+
+    /** Applies a decision that issued, dispatched or voided a permit. */
+    public void applyRecord(PermitRecord record, Transaction transaction) {
+        publishPermit(new TrackedPermit(record, transaction.getLogTimeMs(), false, false), transaction);
+    }
+
+    /** Replaces the public value of an outstanding permit. */
+    public void applyPermit(Permit permit, Transaction transaction) {
+        TrackedPermit tracked = findPermit(permit.id());
+        if (tracked != null) {
+            publishPermit(tracked.withRecord(tracked.record().withPermit(permit)), transaction);
+        }
+    }
+
+    void applyCommandReport(long epoch, CommandReport report, Transaction transaction) {
+        TrackedPermit tracked = findPermit(report.permitId());
+        if (tracked == null) {
+            return;
+        }
+        // Only the epoch that a command names can know whether it was executed.
+        switch (epoch == tracked.getDelivery().command().stationEpoch() ? report.status() : CommandStatus.UNKNOWN) {
+            case ACKNOWLEDGED ->
+                permits.putValue(
+                        new TrackedPermit(tracked.record(), tracked.timerStartMs(), true, tracked.unprotected()));
+            case NOT_EXECUTED ->
+                changeState(
+                        tracked,
+                        PermitState.FAILED,
+                        "The station did not execute the command: " + report.detail(),
+                        transaction);
+            case UNKNOWN -> {
+                if (tracked.getPermit().state() == PermitState.DISPATCHED) {
+                    changeState(
+                            tracked,
+                            PermitState.IN_DOUBT,
+                            "The station cannot tell whether it executed the command: " + report.detail(),
+                            transaction);
+                }
+            }
+        }
+    }
+
+    /** Completes the acknowledged commands of {@code point} whose target position is {@code reading}. */
+    void applyReading(int point, Reading reading, Transaction transaction) {
+        for (TrackedPermit tracked : getPermitsInField(point)) {
+            Reading target = tracked.getPermit().action() == Action.CLOSE ? Reading.CLOSED : Reading.OPEN;
+            if (tracked.acknowledged() && reading == target) {
+                changeState(tracked, PermitState.COMPLETED, "", transaction);
+            }
+        }
+    }
+
+    boolean isTimerDue(long logTimeMs) {
+        return permits.isTimerDue(logTimeMs);
+    }
+
+    void fireTimers(Transaction transaction) {
+        permits.fireTimers(transaction.getLogTimeMs(), tracked -> {
+            switch (tracked.getPermit().state()) {
+                case ISSUED -> changeState(tracked, PermitState.EXPIRED, "", transaction);
+                case DISPATCHED ->
+                    changeState(
+                            tracked,
+                            PermitState.IN_DOUBT,
+                            tracked.acknowledged()
+                                    ? "The device has not reported its target position."
+                                    : "The station has not acknowledged the command.",
+                            transaction);
+                default ->
+                    storePermit(
+                            new TrackedPermit(tracked.record(), tracked.timerStartMs(), tracked.acknowledged(), true));
+            }
+        });
+    }
+
+    /** Restarts the timers of dispatched commands. Must precede the timers of a term's first entry. */
+    public void restartTimers(long logTimeMs) {
+        for (TrackedPermit tracked : getPermitsInField()) {
+            permits.putValue(
+                    new TrackedPermit(tracked.record(), logTimeMs, tracked.acknowledged(), tracked.unprotected()));
+        }
+    }
+
+    /** Voids ISSUED permits, which the lost entries may have used, and puts dispatched ones in doubt. */
+    void applyRestore(Transaction transaction) {
+        for (TrackedPermit tracked : getPermits()) {
+            PermitState state = tracked.getPermit().state().isInField() ? PermitState.IN_DOUBT : PermitState.VOIDED;
+            changeState(tracked, state, "The cluster was restored from a backup.", transaction);
+        }
+    }
+
+    private void changeState(TrackedPermit tracked, PermitState state, String detail, Transaction transaction) {
+        applyPermit(tracked.getPermit().withState(state, detail), transaction);
+    }
+
+    private void publishPermit(TrackedPermit tracked, Transaction transaction) {
+        storePermit(tracked);
+        transaction.emitEvent(tracked.getPermit());
+        transaction.markTopologyChanged();
+    }
+
+    /** Stores {@code tracked} in all indices, or removes it from them if it has ended. */
+    void storePermit(TrackedPermit tracked) {
+        Permit permit = tracked.getPermit();
+        Command command = getCommand(permit);
+        TrackedPermit previous = findPermit(permit.id());
+        boolean wasInField = previous != null && previous.getPermit().state().isInField();
+        if (wasInField != permit.state().isInField()) {
+            int station = model.getPointStation(command.device());
+            IntList devices = new IntArrayList(getDevicesInField(station));
+            if (wasInField) {
+                devices.rem(command.device());
+            } else {
+                devices.add(command.device());
+            }
+            devicesInField.put(station, devices);
+        }
+        if (permit.state().isOutstanding()) {
+            permits.putValue(tracked);
+            grid.getTopology()
+                    .putOutstanding(new OutstandingCommand(
+                            permit.id(),
+                            permit.holder(),
+                            command,
+                            permit.state().isInField(),
+                            tracked.unprotected()));
+        } else {
+            permits.removeValue(permit.id());
+            grid.getTopology().removeOutstanding(command.device(), permit.id());
+        }
+    }
+}

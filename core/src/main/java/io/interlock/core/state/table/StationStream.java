@@ -1,0 +1,81 @@
+package io.interlock.core.state.table;
+
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.StationLink.Status;
+import io.interlock.core.telemetry.StationReport.Watermark;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one station's stream is applied, and how fresh that makes its readings.
+ *
+ * @param lastDataMs the log time at which a snapshot, change or command status was last applied
+ * @param watermark the newest watermark of {@code epoch}
+ * @param pendingDevices the devices that the station is moving without an outstanding permit
+ */
+public record StationStream(
+        Coverage coverage,
+        long epoch,
+        long sequence,
+        long lastDataMs,
+        @Nullable Watermark watermark,
+        List<String> gateways,
+        List<String> pendingDevices) {
+    static final StationStream INITIAL = new StationStream(Coverage.NONE, 0, 0, 0, null, List.of(), List.of());
+
+    /** What the applied reports cover. Only a snapshot leads to {@link #COMPLETE}. */
+    public enum Coverage {
+        NONE,
+        /** All links were lost after the last snapshot. */
+        INTERRUPTED,
+        /** The stream is contiguous, but the model gained points after the last snapshot. */
+        PARTIAL,
+        COMPLETE
+    }
+
+    public boolean isContiguous() {
+        return coverage == Coverage.PARTIAL || coverage == Coverage.COMPLETE;
+    }
+
+    public boolean hasEpoch(long otherEpoch) {
+        return coverage != Coverage.NONE && epoch == otherEpoch;
+    }
+
+    public Status getStatus(long logTimeMs) {
+        if (coverage == Coverage.NONE) {
+            return Status.NEVER_REPORTED;
+        }
+        if (coverage == Coverage.INTERRUPTED || gateways.isEmpty()) {
+            return Status.UNREACHABLE;
+        }
+        return logTimeMs < getStaleTimeMs() ? Status.FRESH : Status.STALE;
+    }
+
+    /** Returns the age of the readings, or -1 without a watermark. */
+    public long getAgeMs(long logTimeMs) {
+        return watermark == null ? -1 : logTimeMs - watermark.logTimeMs();
+    }
+
+    /** Returns the first log time at which the readings are too old. */
+    long getStaleTimeMs() {
+        return watermark == null ? Long.MIN_VALUE : watermark.logTimeMs() + StationLink.MAX_AGE_MS + 1;
+    }
+
+    StationStream withCoverage(Coverage newCoverage) {
+        return new StationStream(newCoverage, epoch, sequence, lastDataMs, watermark, gateways, pendingDevices);
+    }
+
+    StationStream withLink(String gateway, boolean isUp) {
+        Set<String> linked = new TreeSet<>(gateways);
+        if (isUp) {
+            linked.add(gateway);
+        } else {
+            linked.remove(gateway);
+        }
+        Coverage newCoverage = linked.isEmpty() && isContiguous() ? Coverage.INTERRUPTED : coverage;
+        return new StationStream(
+                newCoverage, epoch, sequence, lastDataMs, watermark, List.copyOf(linked), pendingDevices);
+    }
+}

@@ -1,0 +1,185 @@
+package io.interlock.core.state.table;
+
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.StationLink.Status;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.topology.Reading;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** The reported value of each point and the stream of each station, from which the effective readings follow. */
+public final class StationTable {
+    /** The stored code of each reported value is its index here. Append only. */
+    private static final List<Reading> STORED_READINGS = List.of(
+            Reading.NEVER_REPORTED,
+            Reading.OPEN,
+            Reading.CLOSED,
+            Reading.DEAD,
+            Reading.LIVE,
+            Reading.INTERMEDIATE,
+            Reading.FAULTY,
+            Reading.BAD_QUALITY,
+            Reading.UNCONFIRMED);
+
+    private final VersionedTopology grid;
+    private final GridModel model;
+    private final StationStream[] streams;
+    private final Status[] statuses;
+    private final byte[] reportedCodes;
+    /** A lower bound on the time at which the next station turns stale, so that a scan is rare. */
+    private long nextStaleMs = Long.MIN_VALUE;
+
+    private StationTable(VersionedTopology grid, StationStream[] streams, Status[] statuses, byte[] reportedCodes) {
+        this.grid = grid;
+        this.model = grid.getModel();
+        this.streams = streams;
+        this.statuses = statuses;
+        this.reportedCodes = reportedCodes;
+    }
+
+    static StationTable createEmpty(VersionedTopology grid) {
+        GridModel model = grid.getModel();
+        return loadTable(
+                grid,
+                Collections.nCopies(model.getStations().size(), StationStream.INITIAL),
+                new byte[model.getPoints().size()],
+                0);
+    }
+
+    /** Creates a table, and writes its effective readings to {@code grid} without changing section versions. */
+    static StationTable loadTable(
+            VersionedTopology grid, List<StationStream> streams, byte[] reportedCodes, long logTimeMs) {
+        Status[] statuses =
+                streams.stream().map(stream -> stream.getStatus(logTimeMs)).toArray(Status[]::new);
+        StationTable table = new StationTable(grid, streams.toArray(StationStream[]::new), statuses, reportedCodes);
+        for (int point = 0; point < reportedCodes.length; point++) {
+            grid.getTopology().setReading(point, table.computeEffectiveReading(point));
+        }
+        return table;
+    }
+
+    StationTable copy(VersionedTopology gridCopy) {
+        return new StationTable(gridCopy, streams.clone(), statuses.clone(), reportedCodes.clone());
+    }
+
+    /** Returns this table for another model. New points are unknown until their station's next snapshot. */
+    StationTable migrateTable(VersionedTopology next, long logTimeMs) {
+        GridModel nextModel = next.getModel();
+        List<StationStream> nextStreams = new ArrayList<>();
+        byte[] nextCodes = new byte[nextModel.getPoints().size()];
+        for (int station = 0; station < nextModel.getStations().size(); station++) {
+            int previousStation =
+                    model.getStations().findIndex(nextModel.getStations().getId(station));
+            StationStream stream = previousStation == IdIndex.ABSENT ? StationStream.INITIAL : streams[previousStation];
+            for (int point : nextModel.getStationPoints(station)) {
+                int previousPoint = next.getCompiledModel().findEqualPoint(point, grid.getCompiledModel());
+                if (previousPoint != IdIndex.ABSENT) {
+                    nextCodes[point] = reportedCodes[previousPoint];
+                } else if (stream.coverage() == StationStream.Coverage.COMPLETE) {
+                    stream = stream.withCoverage(StationStream.Coverage.PARTIAL);
+                }
+            }
+            nextStreams.add(stream);
+        }
+        return loadTable(next, nextStreams, nextCodes, logTimeMs);
+    }
+
+    public StationStream getStream(int station) {
+        return streams[station];
+    }
+
+    public List<StationStream> getStreams() {
+        return List.of(streams);
+    }
+
+    public StationLink getLink(int station, long logTimeMs) {
+        StationStream stream = streams[station];
+        Long ageMs = stream.watermark() == null ? null : stream.getAgeMs(logTimeMs);
+        return new StationLink(
+                model.getStations().getId(station),
+                statuses[station],
+                ageMs,
+                stream.gateways(),
+                stream.pendingDevices());
+    }
+
+    byte[] getReportedCodes() {
+        return reportedCodes;
+    }
+
+    Reading getReported(int point) {
+        return STORED_READINGS.get(reportedCodes[point]);
+    }
+
+    void setReported(int point, Reading reading, Transaction transaction) {
+        reportedCodes[point] = (byte) STORED_READINGS.indexOf(reading);
+        grid.updateReading(point, computeEffectiveReading(point), transaction);
+    }
+
+    void setStream(int station, StationStream stream, Transaction transaction) {
+        StationStream previous = streams[station];
+        Status status = stream.getStatus(transaction.getLogTimeMs());
+        boolean affectsReadings =
+                status != statuses[station] || !stream.pendingDevices().equals(previous.pendingDevices());
+        streams[station] = stream;
+        statuses[station] = status;
+        if (status == Status.FRESH) {
+            nextStaleMs = Math.min(nextStaleMs, stream.getStaleTimeMs());
+        }
+        if (affectsReadings) {
+            for (int point : model.getStationPoints(station)) {
+                grid.updateReading(point, computeEffectiveReading(point), transaction);
+            }
+        }
+        if (affectsReadings || !stream.gateways().equals(previous.gateways())) {
+            transaction.emitEvent(getLink(station, transaction.getLogTimeMs()));
+        }
+    }
+
+    boolean isTimerDue(long logTimeMs) {
+        if (logTimeMs >= nextStaleMs) {
+            nextStaleMs = TimedTable.NEVER;
+            for (int station = 0; station < streams.length; station++) {
+                if (statuses[station] == Status.FRESH) {
+                    nextStaleMs = Math.min(nextStaleMs, streams[station].getStaleTimeMs());
+                }
+            }
+        }
+        return logTimeMs >= nextStaleMs;
+    }
+
+    void fireTimers(Transaction transaction) {
+        if (isTimerDue(transaction.getLogTimeMs())) {
+            for (int station = 0; station < streams.length; station++) {
+                if (statuses[station] != streams[station].getStatus(transaction.getLogTimeMs())) {
+                    setStream(station, streams[station], transaction);
+                }
+            }
+        }
+    }
+
+    /** Makes every station unknown until it sends a snapshot. */
+    void resetStreams(Transaction transaction) {
+        for (int station = 0; station < streams.length; station++) {
+            setStream(station, StationStream.INITIAL, transaction);
+        }
+    }
+
+    private Reading computeEffectiveReading(int point) {
+        int station = model.getPointStation(point);
+        return switch (statuses[station]) {
+            case NEVER_REPORTED -> Reading.NEVER_REPORTED;
+            case UNREACHABLE -> Reading.UNREACHABLE;
+            case STALE -> Reading.STALE;
+            case FRESH -> {
+                Reading reported = getReported(point);
+                List<String> pendingDevices = streams[station].pendingDevices();
+                boolean isPending = !pendingDevices.isEmpty()
+                        && pendingDevices.contains(model.getPoints().getId(point));
+                yield isPending && !reported.isUnknown() ? Reading.COMMAND_PENDING : reported;
+            }
+        };
+    }
+}

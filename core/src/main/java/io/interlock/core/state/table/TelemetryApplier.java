@@ -1,0 +1,121 @@
+package io.interlock.core.state.table;
+
+import io.interlock.core.model.GridModel;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.telemetry.StationReport.CommandReport;
+import io.interlock.core.telemetry.StationReport.PointChange;
+import io.interlock.core.telemetry.StationReport.Snapshot;
+import io.interlock.core.topology.Reading;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies logged telemetry, which the leader has already validated and deduplicated, to readings and permits. */
+final class TelemetryApplier {
+    private final VersionedTopology grid;
+    private final GridModel model;
+    private final StationTable stations;
+    private final PermitTable permits;
+    private final Transaction transaction;
+
+    TelemetryApplier(NetworkTables tables, Transaction transaction) {
+        grid = tables.grid();
+        model = grid.getModel();
+        stations = tables.stations();
+        permits = tables.permits();
+        this.transaction = transaction;
+    }
+
+    void applyTelemetry(EntryContent.Telemetry telemetry) {
+        telemetry.linksUp().forEach(station -> applyLink(station, telemetry.gateway(), true));
+        telemetry.reports().forEach(this::applyReport);
+        telemetry.linksDown().forEach(station -> applyLink(station, telemetry.gateway(), false));
+    }
+
+    private void applyLink(String stationId, String gateway, boolean isUp) {
+        int station = model.getStations().requireIndex(stationId);
+        stations.setStream(station, stations.getStream(station).withLink(gateway, isUp), transaction);
+    }
+
+    private void applyReport(StationReport report) {
+        int station = model.getStations().requireIndex(report.station());
+        StationStream previous = stations.getStream(station);
+        Snapshot snapshot = report.snapshot();
+        boolean isSameEpoch = previous.hasEpoch(report.epoch());
+        if (snapshot != null) {
+            applySnapshot(station, snapshot, !isSameEpoch || report.fromSequence() > previous.sequence());
+        }
+        applyInSequenceOrder(report);
+        boolean hasData = snapshot != null
+                || !report.changes().isEmpty()
+                || !report.commands().isEmpty();
+        StationStream stream = new StationStream(
+                snapshot == null ? previous.coverage() : StationStream.Coverage.COMPLETE,
+                report.epoch(),
+                report.toSequence(),
+                hasData ? transaction.getLogTimeMs() : previous.lastDataMs(),
+                report.watermark() == null && isSameEpoch ? previous.watermark() : report.watermark(),
+                previous.gateways(),
+                snapshot == null ? previous.pendingDevices() : findPendingDevices(snapshot, previous));
+        stations.setStream(station, stream, transaction);
+        if (snapshot != null || report.watermark() != null) {
+            // Either one restates every reading, which completes a command whose acknowledgement came after the move.
+            for (int device : permits.getDevicesInField(station)) {
+                permits.applyReading(device, stations.getReported(device), transaction);
+            }
+        }
+    }
+
+    private void applySnapshot(int station, Snapshot snapshot, boolean bridgesGap) {
+        Map<String, Reading> readings = new HashMap<>();
+        snapshot.readings().forEach(reading -> readings.put(reading.point(), convertValue(reading.value())));
+        for (int point : model.getStationPoints(station)) {
+            stations.setReported(
+                    point, readings.getOrDefault(model.getPoints().getId(point), Reading.NEVER_REPORTED), transaction);
+            if (bridgesGap) {
+                // The gap may contain a change and a change back.
+                grid.markPointChanged(point, transaction);
+            }
+        }
+    }
+
+    private void applyInSequenceOrder(StationReport report) {
+        List<CommandReport> commands = report.commands();
+        int commandIndex = 0;
+        for (PointChange change : report.changes()) {
+            while (commandIndex < commands.size() && commands.get(commandIndex).sequence() <= change.sequence()) {
+                permits.applyCommandReport(report.epoch(), commands.get(commandIndex++), transaction);
+            }
+            int point = model.getPoints().requireIndex(change.point());
+            Reading reading = convertValue(change.value());
+            stations.setReported(point, reading, transaction);
+            permits.applyReading(point, reading, transaction);
+        }
+        while (commandIndex < commands.size()) {
+            permits.applyCommandReport(report.epoch(), commands.get(commandIndex++), transaction);
+        }
+    }
+
+    private List<String> findPendingDevices(Snapshot snapshot, StationStream previous) {
+        return snapshot.pendingDevices().stream()
+                .filter(device -> previous.pendingDevices().contains(device)
+                        || permits.getPermitsInField(model.getPoints().requireIndex(device))
+                                .isEmpty())
+                .toList();
+    }
+
+    private static Reading convertValue(PointValue value) {
+        return switch (value) {
+            case OPEN -> Reading.OPEN;
+            case CLOSED -> Reading.CLOSED;
+            case INTERMEDIATE -> Reading.INTERMEDIATE;
+            case FAULTY -> Reading.FAULTY;
+            case BAD_QUALITY -> Reading.BAD_QUALITY;
+            case LIVE -> Reading.LIVE;
+            case DEAD -> Reading.DEAD;
+            case UNCONFIRMED -> Reading.UNCONFIRMED;
+        };
+    }
+}

@@ -1,0 +1,88 @@
+package io.interlock.core.state.table;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Values by id in insertion order, each with at most one timer, which is found without a scan. */
+public final class TimedTable<T> {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    private final Function<T, String> idFunction;
+    private final ToLongFunction<T> dueTimeFunction;
+    private final Map<String, T> values;
+    private final NavigableSet<Timer> timers;
+
+    private record Timer(long dueMs, String id) implements Comparable<Timer> {
+        @Override
+        public int compareTo(Timer other) {
+            return dueMs == other.dueMs ? id.compareTo(other.id) : Long.compare(dueMs, other.dueMs);
+        }
+    }
+
+    /** Creates an empty table. {@code dueTimeFunction} returns a log time, or {@link #NEVER}. */
+    public TimedTable(Function<T, String> idFunction, ToLongFunction<T> dueTimeFunction) {
+        this.idFunction = idFunction;
+        this.dueTimeFunction = dueTimeFunction;
+        values = new LinkedHashMap<>();
+        timers = new TreeSet<>();
+    }
+
+    public TimedTable<T> copy() {
+        TimedTable<T> copy = new TimedTable<>(idFunction, dueTimeFunction);
+        copy.values.putAll(values);
+        copy.timers.addAll(timers);
+        return copy;
+    }
+
+    public int size() {
+        return values.size();
+    }
+
+    public @Nullable T findValue(String id) {
+        return values.get(id);
+    }
+
+    /** Returns a copy, which stays valid while the table changes. */
+    public List<T> getValues() {
+        return List.copyOf(values.values());
+    }
+
+    public void putValue(T value) {
+        String id = idFunction.apply(value);
+        cancelTimer(id, values.put(id, value));
+        long dueMs = dueTimeFunction.applyAsLong(value);
+        if (dueMs != NEVER) {
+            timers.add(new Timer(dueMs, id));
+        }
+    }
+
+    public void removeValue(String id) {
+        cancelTimer(id, values.remove(id));
+    }
+
+    public boolean isTimerDue(long logTimeMs) {
+        return !timers.isEmpty() && timers.first().dueMs() <= logTimeMs;
+    }
+
+    /** Passes each due value to {@code handler}, which must remove it or replace it with one that is due later. */
+    public void fireTimers(long logTimeMs, Consumer<T> handler) {
+        while (isTimerDue(logTimeMs)) {
+            handler.accept(requireNonNull(values.get(timers.removeFirst().id())));
+        }
+    }
+
+    private void cancelTimer(String id, @Nullable T value) {
+        if (value != null) {
+            timers.remove(new Timer(dueTimeFunction.applyAsLong(value), id));
+        }
+    }
+}

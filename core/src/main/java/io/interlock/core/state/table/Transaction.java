@@ -1,0 +1,45 @@
+package io.interlock.core.state.table;
+
+import io.interlock.core.api.Event;
+import io.interlock.core.api.Resource;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The application of one log entry: its version and time, and the effects collected so far. */
+public final class Transaction {
+    private final long version;
+    private final long logTimeMs;
+    private final long wallTimeMs;
+    private final List<Event> events = new ArrayList<>();
+    private boolean topologyChanged;
+
+    public Transaction(long version, long logTimeMs, long wallTimeMs) {
+        this.version = version;
+        this.logTimeMs = logTimeMs;
+        this.wallTimeMs = wallTimeMs;
+    }
+
+    public long getVersion() {
+        return version;
+    }
+
+    public long getLogTimeMs() {
+        return logTimeMs;
+    }
+
+    public void emitEvent(Resource resource) {
+        events.add(new Event(version, wallTimeMs, resource));
+    }
+
+    public List<Event> getEvents() {
+        return events;
+    }
+
+    public void markTopologyChanged() {
+        topologyChanged = true;
+    }
+
+    public boolean isTopologyChanged() {
+        return topologyChanged;
+    }
+}

@@ -1,0 +1,86 @@
+package io.interlock.core.state.table;
+
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.topology.Reading;
+import io.interlock.core.topology.TopologyState;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/** The topology that the rules read, with the network version of the last change to each section. */
+public final class VersionedTopology {
+    private final CompiledModel compiled;
+    private final GridModel model;
+    private final TopologyState topology;
+    private final long[] sectionVersions;
+
+    VersionedTopology(CompiledModel compiled, long[] sectionVersions) {
+        this(compiled, new TopologyState(compiled.getGrid()), sectionVersions);
+    }
+
+    private VersionedTopology(CompiledModel compiled, TopologyState topology, long[] sectionVersions) {
+        this.compiled = compiled;
+        this.model = compiled.getGrid();
+        this.topology = topology;
+        this.sectionVersions = sectionVersions;
+    }
+
+    VersionedTopology copy() {
+        return new VersionedTopology(compiled, topology.copy(), sectionVersions.clone());
+    }
+
+    /** Returns an empty topology of {@code next} in which only new and changed sections have {@code version}. */
+    VersionedTopology migrateVersions(CompiledModel next, long version) {
+        long[] versions = new long[next.getGrid().getSectionCount()];
+        for (int section = 0; section < versions.length; section++) {
+            int previous = next.findEqualSection(section, compiled);
+            versions[section] = previous == IdIndex.ABSENT ? version : sectionVersions[previous];
+        }
+        return new VersionedTopology(next, versions);
+    }
+
+    public CompiledModel getCompiledModel() {
+        return compiled;
+    }
+
+    public GridModel getModel() {
+        return model;
+    }
+
+    public TopologyState getTopology() {
+        return topology;
+    }
+
+    public long getSectionVersion(int section) {
+        return sectionVersions[section];
+    }
+
+    List<Long> getSectionVersions() {
+        return new LongArrayList(sectionVersions);
+    }
+
+    /** Sets an effective reading. A change from one cause of "unknown" to another keeps the section versions. */
+    void updateReading(int point, Reading reading, Transaction transaction) {
+        Reading previous = topology.getReading(point);
+        if (previous != reading) {
+            topology.setReading(point, reading);
+            transaction.markTopologyChanged();
+            boolean isIgnored = !model.isSwitch(point) && topology.isOutOfService(point);
+            if (!(previous.isUnknown() && reading.isUnknown()) && !isIgnored) {
+                markPointChanged(point, transaction);
+            }
+        }
+    }
+
+    void markPointChanged(int point, Transaction transaction) {
+        markNodeChanged(model.getNode1(point), transaction);
+        if (model.getNode2(point) != IdIndex.ABSENT) {
+            markNodeChanged(model.getNode2(point), transaction);
+        }
+    }
+
+    void markNodeChanged(int node, Transaction transaction) {
+        sectionVersions[model.getNodeSection(node)] = transaction.getVersion();
+        transaction.markTopologyChanged();
+    }
+}
