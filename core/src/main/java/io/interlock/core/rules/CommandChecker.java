@@ -1,37 +1,222 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.rules.condition.Condition;
+import io.interlock.core.rules.condition.Frame;
+import io.interlock.core.rules.condition.Movement;
+import io.interlock.core.rules.condition.Witness;
+import io.interlock.core.rules.condition.WitnessSearch;
+import io.interlock.core.topology.Certainty;
 import io.interlock.core.topology.Command;
+import io.interlock.core.topology.Features;
+import io.interlock.core.topology.OutstandingCommand;
+import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.Preview;
+import io.interlock.core.topology.Reading;
+import io.interlock.core.topology.SectionSet;
 import io.interlock.core.topology.TopologyState;
+import io.interlock.core.topology.View;
+import io.interlock.core.topology.search.CommandEffect;
+import io.interlock.core.topology.search.PathSearch;
+import io.interlock.core.topology.search.WhatIf;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The entry point of the decision engine. Cheap to construct; no method changes logical state. */
-@SuppressWarnings({"DoNotCallSuggester", "UnusedVariable"})
+/**
+ * The entry point of the decision engine. Cheap to construct. Results depend only on the logical state, the modes and
+ * the command, and no method changes the logical state.
+ */
 public final class CommandChecker {
-    public CommandChecker(TopologyState state, RuleModes modes, ReadingAges ages) {}
+    /** Limits the backtracking of one check to a few milliseconds; see journal/exactness.md. */
+    static final long DEFAULT_STEP_BUDGET = 200_000;
+
+    private static final long EXPLANATION_STEP_BUDGET = 20_000;
+
+    private final TopologyState state;
+    private final GridModel model;
+    private final RuleModes modes;
+    private final ReasonTexts texts;
+    private final long stepBudget;
+
+    public CommandChecker(TopologyState state, RuleModes modes, ReadingAges ages) {
+        this(state, modes, ages, DEFAULT_STEP_BUDGET);
+    }
+
+    /** For measurements: {@code stepBudget} limits {@link WitnessSearch}, and 0 leaves only the reachability bounds. */
+    public CommandChecker(TopologyState state, RuleModes modes, ReadingAges ages, long stepBudget) {
+        this.state = state;
+        this.model = state.getModel();
+        this.modes = modes;
+        this.texts = new ReasonTexts(state, ages);
+        this.stepBudget = stepBudget;
+    }
 
     /** Checks a new command: own position, reservation, all rules and conflicts with outstanding permits. */
     public Verdict checkCommand(Command command) {
-        throw new UnsupportedOperationException("not implemented yet");
+        Movement movement = Movement.of(model, command);
+        Reason deviceReason = checkDevice(movement);
+        if (deviceReason != null) {
+            return new Verdict(List.of(deviceReason), SectionSet.EMPTY, List.of());
+        }
+        WhatIf whatIf = new WhatIf(state, command.device());
+        List<Reason> reasons = findReasons(whatIf, movement);
+        boolean isLocked = false;
+        for (Reason reason : reasons) {
+            isLocked |= reason.mode() == RuleMode.LOCKED;
+        }
+        SectionSet affected = isLocked ? SectionSet.EMPTY : new CommandEffect(whatIf, command).getAffectedSections();
+        return new Verdict(reasons, affected, findIgnoredSensors(whatIf, movement));
     }
 
     /** Checks the command of the outstanding permit {@code permitId} again, as if that permit did not exist. */
     public Verdict recheckPermit(Command command, String permitId) {
-        throw new UnsupportedOperationException("not implemented yet");
+        List<OutstandingCommand> outstanding = state.getOutstanding(command.device());
+        state.removeOutstanding(command.device(), permitId);
+        try {
+            return checkCommand(command);
+        } finally {
+            outstanding.forEach(state::putOutstanding);
+        }
     }
 
     /** Returns the rules that closing an earthing switch at {@code node} would violate. */
     public List<Reason> checkPortableEarth(int node) {
-        throw new UnsupportedOperationException("not implemented yet");
+        return findReasons(new WhatIf(state, IdIndex.ABSENT), Movement.ofPortableEarth(node));
     }
 
-    /** Returns those of {@code sections} that {@code command} newly energizes in some world. */
+    /**
+     * Returns those of {@code sections} that {@code command} newly energizes in some world. A live sensor does not make
+     * a section count as energized already, so induced voltage cannot defeat a hold.
+     */
     public int[] findEnergizedSections(Command command, int[] sections) {
-        throw new UnsupportedOperationException("not implemented yet");
+        Movement movement = Movement.of(model, command);
+        if (!movement.isConnecting() || sections.length == 0) {
+            return new int[0];
+        }
+        WhatIf whatIf = new WhatIf(state, command.device());
+        WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), stepBudget);
+        Frame before = new Frame(whatIf.getGraph(View.CONDUCTING), Overlay.EMPTY.withPosition(command.device(), false));
+        return Arrays.stream(sections)
+                .filter(section -> {
+                    int node = model.getSectionNodes(section).getInt(0);
+                    Condition energizes = movement.matchEitherSide((near, far) -> Condition.allOf(
+                            before.connectsWithout(far, node, Features.SOURCE),
+                            before.reachesSeparately(near, Features.VOLTAGE, far)));
+                    return search.findWitness(energizes) != null;
+                })
+                .toArray();
     }
 
     /** Returns the color changes and the lost loads of {@code command}. */
     public Preview previewCommand(Command command) {
-        throw new UnsupportedOperationException("not implemented yet");
+        if (state.getReading(command.device()) == (command.isClose() ? Reading.CLOSED : Reading.OPEN)) {
+            return new Preview(List.of(), List.of());
+        }
+        return new CommandEffect(new WhatIf(state, command.device()), command).createPreview();
+    }
+
+    private @Nullable Reason checkDevice(Movement movement) {
+        int device = movement.device();
+        for (OutstandingCommand permit : state.getOutstanding(device)) {
+            if (!(permit.dispatched() && movement.isLoadBreakingOpen())) {
+                String finding =
+                        texts.formatPermit(MessageTemplate.DEVICE_RESERVED, permit, ReasonCode.DEVICE_RESERVED);
+                return new Reason(
+                        ReasonCode.DEVICE_RESERVED,
+                        RuleMode.LOCKED,
+                        Certainty.CERTAIN,
+                        texts.formatRefusal(movement, "", finding),
+                        List.of(),
+                        List.of(),
+                        texts.createConflict(permit),
+                        List.of(),
+                        false);
+            }
+        }
+        Reading reading = state.getReading(device);
+        if (reading == (movement.isClose() ? Reading.CLOSED : Reading.OPEN)) {
+            String finding = MessageTemplate.ALREADY_IN_POSITION.formatText(Map.of());
+            return Reason.of(ReasonCode.ALREADY_IN_POSITION, texts.formatRefusal(movement, "", finding));
+        }
+        if (reading.isUnknown() && !movement.isLoadBreakingOpen()) {
+            String finding = MessageTemplate.POSITION_UNKNOWN.formatText(Map.of("cause", texts.describeCause(device)));
+            return new Reason(
+                    ReasonCode.POSITION_UNKNOWN,
+                    RuleMode.LOCKED,
+                    Certainty.CERTAIN,
+                    texts.formatRefusal(movement, "", finding),
+                    List.of(),
+                    List.of(texts.createUnknownDevice(device)),
+                    null,
+                    List.of(),
+                    true);
+        }
+        return null;
+    }
+
+    private List<Reason> findReasons(WhatIf whatIf, Movement movement) {
+        WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), stepBudget);
+        ReasonFactory factory = new ReasonFactory(
+                whatIf, movement, texts, new WitnessSearch(whatIf.getPathSearch(), EXPLANATION_STEP_BUDGET));
+        HazardRules hazards = new HazardRules(whatIf, movement);
+        List<Reason> reasons = new ArrayList<>();
+        for (ReasonCode rule : ApplicableRules.listRules(movement)) {
+            RuleMode mode = movement.device() == IdIndex.ABSENT
+                    ? modes.getStationMode(rule, model, model.getNodeStation(movement.node1()))
+                    : modes.getMode(rule, model, movement.device());
+            if (mode == RuleMode.DO_NOT_CHECK) {
+                continue;
+            }
+            if (rule == ReasonCode.UNDEFINED_AREA) {
+                UndefinedAreaRule.Violation violation =
+                        UndefinedAreaRule.findViolation(whatIf, movement, Overlay.EMPTY);
+                if (violation != null) {
+                    reasons.add(factory.explainUndefinedArea(violation, mode));
+                }
+                continue;
+            }
+            Condition violation = rule.isSupplyRule()
+                    ? new SupplyRules(whatIf, movement, null).createViolation(rule)
+                    : hazards.createViolation(rule);
+            Witness witness = search.findWitness(violation);
+            if (witness != null) {
+                reasons.add(factory.explainViolation(new Finding(rule, violation, witness), mode));
+            }
+        }
+        if (movement.device() != IdIndex.ABSENT) {
+            new ConflictFinder(whatIf, modes, movement, search)
+                    .findConflicts()
+                    .forEach(conflict -> reasons.add(factory.explainConflict(conflict)));
+        }
+        return List.copyOf(reasons);
+    }
+
+    /** A sensor can matter only if a terminal may reach it without reaching a source. */
+    private List<String> findIgnoredSensors(WhatIf whatIf, Movement movement) {
+        List<String> sensorIds = new ArrayList<>();
+        for (int sensor : state.getOutOfServiceSensors()) {
+            boolean isRelevant = false;
+            for (View view : List.of(View.CONDUCTING, View.ISOLATION)) {
+                isRelevant |= movement.affectsView(view)
+                        && movement.getTerminals()
+                                .intStream()
+                                .anyMatch(terminal -> whatIf.getPathSearch()
+                                                .findConnection(
+                                                        whatIf.getGraph(view),
+                                                        Overlay.ALL_ACTIVE,
+                                                        terminal,
+                                                        model.getNode1(sensor),
+                                                        Features.SOURCE)
+                                        == PathSearch.CONNECTED);
+            }
+            if (isRelevant) {
+                sensorIds.add(model.getPoints().getId(sensor));
+            }
+        }
+        return List.copyOf(sensorIds);
     }
 }

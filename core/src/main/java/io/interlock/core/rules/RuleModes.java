@@ -44,15 +44,32 @@ public record RuleModes(
 
     /** Returns the mode of {@code rule} for commands on the switch with index {@code device}. */
     public RuleMode getMode(ReasonCode rule, GridModel model, int device) {
+        RuleMode mode = getStationMode(rule, model, model.getPointStation(device));
+        return devices.isEmpty()
+                ? mode
+                : devices.getOrDefault(model.getPoints().getId(device), Map.of())
+                        .getOrDefault(rule, mode);
+    }
+
+    RuleMode getStationMode(ReasonCode rule, GridModel model, int station) {
         RuleMode mode = modes.getOrDefault(rule, rule.getDefaultMode());
-        if (!stations.isEmpty()) {
-            mode = stations.getOrDefault(model.getSwitch(device).station(), Map.of())
-                    .getOrDefault(rule, mode);
-        }
-        if (!devices.isEmpty()) {
-            mode = devices.getOrDefault(model.getSwitch(device).id(), Map.of()).getOrDefault(rule, mode);
-        }
-        return mode;
+        return stations.isEmpty()
+                ? mode
+                : stations.getOrDefault(model.getStations().getId(station), Map.of())
+                        .getOrDefault(rule, mode);
+    }
+
+    /** Returns false only if {@code rule} is checked for no device. */
+    boolean isCheckedAnywhere(ReasonCode rule) {
+        return modes.getOrDefault(rule, rule.getDefaultMode()) != RuleMode.DO_NOT_CHECK
+                || isCheckedInScopes(rule, stations)
+                || isCheckedInScopes(rule, devices);
+    }
+
+    private static boolean isCheckedInScopes(ReasonCode rule, Map<String, Map<ReasonCode, RuleMode>> scopes) {
+        return !scopes.isEmpty()
+                && scopes.values().stream()
+                        .anyMatch(scope -> scope.getOrDefault(rule, RuleMode.DO_NOT_CHECK) != RuleMode.DO_NOT_CHECK);
     }
 
     private static Map<String, Map<ReasonCode, RuleMode>> copyScopes(Map<String, Map<ReasonCode, RuleMode>> scopes) {

@@ -27,4 +27,9 @@ public enum Reading {
     public boolean isActive() {
         return this == CLOSED || this == LIVE;
     }
+
+    /** Returns true if the station reports that the contact is moving, or that it is about to move it. */
+    public boolean isInTravel() {
+        return this == INTERMEDIATE || this == COMMAND_PENDING;
+    }
 }

@@ -1,39 +1,77 @@
 package io.interlock.core.topology;
 
+import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
-/** Everything about the network that a verdict depends on. Not thread-safe: give each thread its own copy. */
+/**
+ * Everything about the network that a verdict depends on: readings, outstanding commands, portable earths and sensors
+ * out of service.
+ *
+ * <p>An update costs O(1): it only invalidates caches, which are pure functions of the logical state and are refilled
+ * by reads. An instance is therefore not thread-safe even for reading; give each thread its own {@link #copy}.
+ */
 public final class TopologyState {
     private static final Reading[] READINGS = Reading.values();
+    private static final PointState[] POINT_STATES = PointState.values();
+    private static final int CLOSED_EARTH = Features.EARTH | Features.REPORTED_EARTH;
 
     private final GridModel model;
+    private final Adjacency adjacency;
     private final byte[] readings;
     private final BitSet outOfServiceSensors;
     private final Int2ObjectOpenHashMap<List<OutstandingCommand>> outstandingByDevice;
     private final Int2ObjectOpenHashMap<List<String>> portableEarthsByNode;
 
+    private final byte[] pointStates;
+    private final byte[] nodeFeatures;
+    private final int modelFeatures;
+    private final StationSummaries summaries;
+    private final EarthedNodes earthedNodes;
+
     /** Creates a state in which no point has reported. */
     public TopologyState(GridModel model) {
         this.model = model;
+        adjacency = model.getAdjacency();
         readings = new byte[model.getPoints().size()];
         Arrays.fill(readings, (byte) Reading.NEVER_REPORTED.ordinal());
         outOfServiceSensors = new BitSet();
         outstandingByDevice = new Int2ObjectOpenHashMap<>();
         portableEarthsByNode = new Int2ObjectOpenHashMap<>();
+        pointStates = new byte[readings.length];
+        Arrays.fill(pointStates, (byte) PointState.UNCERTAIN.ordinal());
+        nodeFeatures = Features.computeStaticFeatures(model);
+        boolean hasEarthingSwitch = model.getDefinition().switches().stream()
+                .anyMatch(device -> device.kind() == SwitchKind.EARTHING_SWITCH);
+        boolean hasSensor = readings.length > model.getSwitchCount();
+        modelFeatures = ~((hasEarthingSwitch ? 0 : CLOSED_EARTH) | (hasSensor ? 0 : Features.LIVE_SENSOR));
+        summaries = new StationSummaries(model.getStations().size());
+        earthedNodes = new EarthedNodes();
+        for (int node = 0; node < nodeFeatures.length; node++) {
+            updateNodeFeatures(node);
+        }
     }
 
     private TopologyState(TopologyState original) {
         model = original.model;
+        adjacency = original.adjacency;
         readings = original.readings.clone();
         outOfServiceSensors = (BitSet) original.outOfServiceSensors.clone();
         outstandingByDevice = original.outstandingByDevice.clone();
         portableEarthsByNode = original.portableEarthsByNode.clone();
+        pointStates = original.pointStates.clone();
+        nodeFeatures = original.nodeFeatures.clone();
+        modelFeatures = original.modelFeatures;
+        summaries = new StationSummaries(original.summaries);
+        earthedNodes = original.earthedNodes.copy();
     }
 
     public TopologyState copy() {
@@ -50,6 +88,7 @@ public final class TopologyState {
 
     public void setReading(int point, Reading reading) {
         readings[point] = (byte) reading.ordinal();
+        updatePointState(point);
     }
 
     /** Returns the outstanding commands of {@code device}, ordered by permit id. */
@@ -57,20 +96,23 @@ public final class TopologyState {
         return outstandingByDevice.getOrDefault(device, List.of());
     }
 
+    public boolean hasOutstandingCommands() {
+        return !outstandingByDevice.isEmpty();
+    }
+
     /** Adds {@code outstanding}, or replaces the entry with its permit id. */
     public void putOutstanding(OutstandingCommand outstanding) {
         int device = outstanding.command().device();
-        removeOutstanding(device, outstanding.permitId());
-        List<OutstandingCommand> commands = new ArrayList<>(getOutstanding(device));
+        List<OutstandingCommand> commands = copyOtherCommands(device, outstanding.permitId());
         commands.add(outstanding);
         commands.sort(Comparator.comparing(OutstandingCommand::permitId));
         storeList(outstandingByDevice, device, commands);
+        updatePointState(device);
     }
 
     public void removeOutstanding(int device, String permitId) {
-        List<OutstandingCommand> commands = new ArrayList<>(getOutstanding(device));
-        commands.removeIf(outstanding -> outstanding.permitId().equals(permitId));
-        storeList(outstandingByDevice, device, commands);
+        storeList(outstandingByDevice, device, copyOtherCommands(device, permitId));
+        updatePointState(device);
     }
 
     /** Returns the ids of the portable earths at {@code node}, in ascending order. */
@@ -86,21 +128,118 @@ public final class TopologyState {
                 portableEarthsByNode,
                 node,
                 earthIds.stream().distinct().sorted().toList());
+        updateNodeFeatures(node);
     }
 
     public void removePortableEarth(int node, String earthId) {
         List<String> earthIds = new ArrayList<>(getPortableEarths(node));
         earthIds.remove(earthId);
         storeList(portableEarthsByNode, node, earthIds);
+        updateNodeFeatures(node);
     }
 
     public boolean isOutOfService(int sensor) {
         return outOfServiceSensors.get(sensor);
     }
 
+    public int[] getOutOfServiceSensors() {
+        return outOfServiceSensors.isEmpty()
+                ? new int[0]
+                : outOfServiceSensors.stream().toArray();
+    }
+
     /** Rules and colors ignore a sensor that is out of service, whatever it reads. */
     public void setOutOfService(int sensor, boolean outOfService) {
         outOfServiceSensors.set(sensor, outOfService);
+        updatePointState(sensor);
+    }
+
+    public PointState getPointState(int point) {
+        return POINT_STATES[pointStates[point]];
+    }
+
+    /** Returns whether {@code edge} conducts in {@code view}, with {@code uncertainDevice} counted as uncertain. */
+    public PointState getEdgeState(int edge, View view, int uncertainDevice) {
+        PointState fixedState = view.getFixedState(adjacency.getKind(edge));
+        int element = adjacency.getElement(edge);
+        return fixedState != PointState.UNCERTAIN || element == uncertainDevice ? fixedState : getPointState(element);
+    }
+
+    /** Returns the {@link Features} that {@code node} has in every world. */
+    public int getNodeFeatures(int node) {
+        return Byte.toUnsignedInt(nodeFeatures[node]);
+    }
+
+    /** As {@link #getNodeFeatures}, with {@code uncertainDevice} counted as uncertain. */
+    public int computeNodeFeatures(int node, int uncertainDevice) {
+        int features = getNodeFeatures(node) & ~(CLOSED_EARTH | Features.LIVE_SENSOR | Features.UNCERTAIN_SHUNT);
+        IntList points = model.getShuntPoints(node);
+        for (int index = 0; index < points.size(); index++) {
+            int point = points.getInt(index);
+            if (point == uncertainDevice || getPointState(point) == PointState.UNCERTAIN) {
+                features |= Features.UNCERTAIN_SHUNT;
+            } else if (getPointState(point) == PointState.ACTIVE) {
+                features |= getShuntFeatures(point);
+            }
+        }
+        return portableEarthsByNode.containsKey(node) ? features | CLOSED_EARTH : features;
+    }
+
+    /** Returns the {@link Features} that an earthing switch or sensor gives its node in a world where it is active. */
+    public int getShuntFeatures(int point) {
+        if (!model.isSwitch(point)) {
+            return Features.LIVE_SENSOR;
+        }
+        return getReading(point) == Reading.CLOSED ? CLOSED_EARTH : Features.EARTH;
+    }
+
+    /** Returns a superset of the {@link Features} that exist anywhere, so that a search for others can be skipped. */
+    public int getAvailableFeatures() {
+        return portableEarthsByNode.isEmpty() ? modelFeatures : modelFeatures | CLOSED_EARTH;
+    }
+
+    public StationSummary getSummary(int station, View view) {
+        return summaries.getSummary(this, station, view);
+    }
+
+    /** Returns whether {@code node} reaches an earth in every world, without crossing a transformer. */
+    public boolean isCertainlyEarthed(int node) {
+        return earthedNodes.containsNode(this, node);
+    }
+
+    private void updatePointState(int point) {
+        Reading reading = isOutOfService(point) ? Reading.DEAD : getReading(point);
+        PointState state = reading.isUnknown() || outstandingByDevice.containsKey(point)
+                ? PointState.UNCERTAIN
+                : PointState.of(reading.isActive());
+        if (state == getPointState(point)) {
+            return;
+        }
+        pointStates[point] = (byte) state.ordinal();
+        int node1 = model.getNode1(point);
+        int node2 = model.getNode2(point);
+        if (node2 == IdIndex.ABSENT) {
+            updateNodeFeatures(node1);
+        } else {
+            summaries.invalidateStation(model.getNodeStation(node1));
+            summaries.invalidateStation(model.getNodeStation(node2));
+            earthedNodes.invalidateEdge(node1, node2);
+        }
+    }
+
+    private void updateNodeFeatures(int node) {
+        int features = computeNodeFeatures(node, IdIndex.ABSENT);
+        if (((features ^ nodeFeatures[node]) & Features.EARTH) != 0) {
+            earthedNodes.invalidateNode(node);
+        }
+        nodeFeatures[node] = (byte) features;
+        summaries.invalidateStation(model.getNodeStation(node));
+    }
+
+    private List<OutstandingCommand> copyOtherCommands(int device, String permitId) {
+        List<OutstandingCommand> commands = new ArrayList<>(getOutstanding(device));
+        commands.removeIf(outstanding -> outstanding.permitId().equals(permitId));
+        return commands;
     }
 
     private static <T> void storeList(Int2ObjectOpenHashMap<List<T>> map, int key, List<T> values) {

@@ -1,0 +1,161 @@
+package io.interlock.core.rules;
+
+import static io.interlock.core.rules.condition.Condition.allOf;
+import static io.interlock.core.rules.condition.Condition.anyOf;
+import static io.interlock.core.rules.condition.Condition.not;
+import static io.interlock.core.topology.Features.EARTH;
+import static io.interlock.core.topology.Features.INFEED;
+import static io.interlock.core.topology.Features.LIVE_SENSOR;
+import static io.interlock.core.topology.Features.LOAD;
+import static io.interlock.core.topology.Features.REPORTED_EARTH;
+import static io.interlock.core.topology.Features.SOURCE;
+import static io.interlock.core.topology.Features.VOLTAGE;
+
+import io.interlock.core.model.GridModel;
+import io.interlock.core.rules.condition.Condition;
+import io.interlock.core.rules.condition.Frame;
+import io.interlock.core.rules.condition.Movement;
+import io.interlock.core.topology.Overlay;
+import io.interlock.core.topology.View;
+import io.interlock.core.topology.search.ContractedGraph;
+import io.interlock.core.topology.search.NodeSearch;
+import io.interlock.core.topology.search.Region;
+import io.interlock.core.topology.search.WhatIf;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+
+/** The rules that are defined on one world, each as the condition under which a movement violates it. */
+final class HazardRules {
+    private final WhatIf whatIf;
+    private final GridModel model;
+    private final Movement movement;
+    private final Frame before;
+    private final Overlay possible;
+
+    HazardRules(WhatIf whatIf, Movement movement) {
+        this(whatIf, movement, Overlay.EMPTY, Overlay.ALL_ACTIVE);
+    }
+
+    /**
+     * @param assumptions the positions that every world has
+     * @param possible the possible graph, in which a source must reach a side for it to be evidently live
+     */
+    HazardRules(WhatIf whatIf, Movement movement, Overlay assumptions, Overlay possible) {
+        this.whatIf = whatIf;
+        this.model = whatIf.getModel();
+        this.movement = movement;
+        this.before = new Frame(
+                whatIf.getGraph(View.CONDUCTING), assumptions.withPosition(movement.device(), !movement.isClose()));
+        this.possible = possible.withPosition(movement.device(), false);
+    }
+
+    /** Returns the violation of {@code rule}, which must apply to the movement. */
+    Condition createViolation(ReasonCode rule) {
+        return switch (rule) {
+            case ENERGIZE_EARTHED -> movement.matchEitherSide(this::energizesEarth);
+            case EARTH_ENERGIZED -> before.reaches(movement.node1(), VOLTAGE);
+            case EARTH_NOT_ISOLATED ->
+                movement.isEarthing()
+                        ? new Frame(createIsolationGraph(), before.overlay()).reaches(movement.node1(), INFEED)
+                        : movement.matchEitherSide(this::removesIsolation);
+            case EARTH_BOUNDARY_LOAD -> Condition.of(!listBoundaryLoadNodes().isEmpty());
+            case VOLTAGE_PRESENT -> before.reaches(movement.node1(), LIVE_SENSOR);
+            case UNSYNCHRONIZED_PARALLEL -> joinsIslands();
+            case DISCONNECTOR_UNDER_LOAD -> new DisconnectorDuty(model, movement.device(), before, null).switchesLoad();
+            case DISCONNECTOR_CHARGING ->
+                new DisconnectorDuty(model, movement.device(), before, null).switchesChargingCurrent();
+            case DISCONNECTOR_IN_TRAVEL ->
+                anyOf(Arrays.stream(findExposedDisconnectors())
+                        .mapToObj(this::putsUnderLoad)
+                        .toArray(Condition[]::new));
+            case EARTH_SPREAD -> movement.matchEitherSide(this::spreadsEarth);
+            default -> throw new IllegalArgumentException(rule + " is not defined on one world");
+        };
+    }
+
+    /** Lists the load nodes that no switch can separate from the earthed node. */
+    IntList listBoundaryLoadNodes() {
+        IntList nodes = NodeSearch.overBranches(model, movement.node1()).listNodes();
+        nodes.removeIf(node -> (whatIf.getState().getNodeFeatures(node) & LOAD) == 0);
+        return nodes;
+    }
+
+    /** Returns the isolation view without the boundary loads, which have a rule of their own. */
+    ContractedGraph createIsolationGraph() {
+        return whatIf.getMaskedGraph(View.ISOLATION, new IntOpenHashSet(listBoundaryLoadNodes()), LOAD);
+    }
+
+    /** Returns a superset of the disconnectors for which {@link #putsUnderLoad} can hold. */
+    int[] findExposedDisconnectors() {
+        int[] disconnectors = Influence.findUnknownDisconnectors(whatIf, movement);
+        if (disconnectors.length == 0) {
+            return disconnectors;
+        }
+        IntSet beforeBreakers = new IntOpenHashSet(
+                Region.explore(whatIf.getGraph(View.WITHOUT_BREAKERS), movement.getTerminals(), region -> false)
+                        .getPoints());
+        return Arrays.stream(disconnectors)
+                .filter(device -> isInTravel(device) || beforeBreakers.contains(device))
+                .toArray();
+    }
+
+    Condition putsUnderLoad(int disconnector) {
+        Frame withoutBreakers = before.withView(View.WITHOUT_BREAKERS)
+                .withPosition(disconnector, true)
+                .withPosition(movement.device(), true);
+        return allOf(
+                isInTravel(disconnector)
+                        ? Condition.of(true)
+                        : withoutBreakers.connects(movement.node1(), model.getNode1(disconnector)),
+                not(new DisconnectorDuty(model, disconnector, before, null).switchesLoad()),
+                new DisconnectorDuty(model, disconnector, before, movement).switchesLoad());
+    }
+
+    private boolean isInTravel(int device) {
+        return whatIf.getState().getReading(device).isInTravel();
+    }
+
+    private Condition energizesEarth(int near, int far) {
+        return anyOf(
+                joinsEarthedSide(before, near, far, VOLTAGE),
+                allOf(
+                        before.withView(View.WITHOUT_BREAKERS).reaches(far, REPORTED_EARTH),
+                        before.reaches(near, VOLTAGE)));
+    }
+
+    private Condition removesIsolation(int near, int far) {
+        Frame isolation = before.withView(View.ISOLATION);
+        return anyOf(
+                joinsEarthedSide(isolation, near, far, INFEED),
+                allOf(isolation.reachesWithout(far, EARTH, VOLTAGE), isolation.reachesSeparately(near, VOLTAGE, far)));
+    }
+
+    /** {@code near} has one of {@code hazards}, and {@code far} is separate, earthed and not evidently live. */
+    private Condition joinsEarthedSide(Frame frame, int near, int far, int hazards) {
+        Condition isEarthed = anyOf(
+                frame.reachesWithout(far, EARTH, hazards),
+                frame.reachesWithout(far, REPORTED_EARTH, LIVE_SENSOR),
+                allOf(not(new Frame(frame.graph(), possible).reaches(far, SOURCE)), frame.reaches(far, EARTH)));
+        return allOf(isEarthed, frame.reachesSeparately(near, hazards, far));
+    }
+
+    private Condition joinsIslands() {
+        int node1 = movement.node1();
+        int node2 = movement.node2();
+        Frame synchronous = before.withView(View.SYNCHRONOUS);
+        // The first three operands are implied. They reuse the conducting graph, which is explored anyway.
+        return allOf(
+                not(before.connects(node1, node2)),
+                before.reaches(node1, VOLTAGE),
+                before.reaches(node2, VOLTAGE),
+                synchronous.reachesSeparately(node1, VOLTAGE, node2),
+                synchronous.reachesSeparately(node2, VOLTAGE, node1));
+    }
+
+    private Condition spreadsEarth(int near, int far) {
+        Frame frame = before.withView(View.WITHOUT_TRANSFORMERS);
+        return allOf(frame.reachesSeparately(near, EARTH, far), not(frame.reaches(far, EARTH)));
+    }
+}

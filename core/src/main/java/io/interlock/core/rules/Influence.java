@@ -1,0 +1,143 @@
+package io.interlock.core.rules;
+
+import static io.interlock.core.topology.Features.BRANCH;
+import static io.interlock.core.topology.Features.EARTH;
+import static io.interlock.core.topology.Features.EXTERNAL;
+import static io.interlock.core.topology.Features.LIVE_SENSOR;
+import static io.interlock.core.topology.Features.LOAD;
+import static io.interlock.core.topology.Features.REPORTED_EARTH;
+import static io.interlock.core.topology.Features.SOURCE;
+
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.rules.condition.Movement;
+import io.interlock.core.topology.View;
+import io.interlock.core.topology.search.Region;
+import io.interlock.core.topology.search.WhatIf;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/**
+ * Finds the uncertain devices whose rules a movement can influence in some world, without looking at the others.
+ *
+ * <p>A rule depends only on the features that a device's terminals reach, and on whether they reach each other. Take
+ * the {@link Region} around the movement. A device outside it reaches the movement only through the anchor, so the
+ * movement cannot join or separate its terminals. It cannot change their features either if the anchor has, in every
+ * world, each feature of the region that matters. This replaces a stored proof for each permit, which every reading
+ * change could invalidate; see journal/conflicts.md.
+ */
+final class Influence {
+    private final WhatIf whatIf;
+    private final Movement movement;
+    private final IntArrayList points = new IntArrayList();
+    private int regionFeatures;
+
+    private Influence(WhatIf whatIf, Movement movement) {
+        this.whatIf = whatIf;
+        this.movement = movement;
+    }
+
+    /** Returns a superset of the devices whose outstanding commands can gain a violation from {@code movement}. */
+    static int[] findPermitDevices(WhatIf whatIf, Movement movement, boolean includeEarthColor) {
+        Influence influence = new Influence(whatIf, movement);
+        influence.addPermitRegions(includeEarthColor);
+        return influence.selectPoints(
+                point -> !whatIf.getState().getOutstanding(point).isEmpty());
+    }
+
+    /** Returns a superset of the disconnectors with an unknown reading that {@code movement} can put under load. */
+    static int[] findUnknownDisconnectors(WhatIf whatIf, Movement movement) {
+        Influence influence = new Influence(whatIf, movement);
+        influence.addRegion(View.CONDUCTING, influence::isDominatedByAnchor);
+        return influence.selectPoints(influence::isUnknownDisconnector);
+    }
+
+    private void addPermitRegions(boolean includeEarthColor) {
+        if (!movement.isClose() && !movement.isEarthingSwitch()) {
+            addRegion(View.SWITCHES_ONLY, region -> true);
+            addInfeedsOfBypassedDisconnectors();
+        }
+        addRegion(View.CONDUCTING, this::isDominatedByAnchor);
+        if ((regionFeatures & EXTERNAL) != 0) {
+            addRegion(View.SYNCHRONOUS, region -> true);
+        }
+        // An anchor's load does not dominate here: it may be the boundary load that an earthing permit ignores.
+        addRegion(View.ISOLATION, region -> isDominatedByAnchor(region) && hasInAnchorIf(region, LOAD, SOURCE));
+        if (movement.isConnecting()) {
+            addRegion(
+                    View.WITHOUT_BREAKERS,
+                    region -> (region.getFeatures() & REPORTED_EARTH) == 0 && !region.hasUnknownSwitch());
+        }
+        if (includeEarthColor) {
+            addRegion(View.WITHOUT_TRANSFORMERS, region -> hasInAnchorIf(region, EARTH, EARTH));
+        }
+    }
+
+    /** Once an unknown disconnector loses its bypass, a close anywhere on its unsupplied sides can put it under load. */
+    private void addInfeedsOfBypassedDisconnectors() {
+        GridModel model = whatIf.getModel();
+        IntArrayList terminals = new IntArrayList();
+        for (int disconnector : selectPoints(this::isUnknownDisconnector)) {
+            terminals.add(model.getNode1(disconnector));
+            terminals.add(model.getNode2(disconnector));
+        }
+        if (!terminals.isEmpty()) {
+            addRegion(View.CONDUCTING, terminals, region -> region.hasAnchorFeature(SOURCE));
+        }
+    }
+
+    /** Returns whether no feature of the region can change a verdict for a device behind the anchor. */
+    private boolean isDominatedByAnchor(Region region) {
+        int hazard = movement.isClose() ? EARTH : 0;
+        if ((region.getFeatures() & (SOURCE | hazard)) == 0
+                && !region.hasUnknownSwitch()
+                && hasInAnchorIf(region, BRANCH, BRANCH | SOURCE)
+                && hasInAnchorIf(region, LOAD, LOAD | SOURCE)
+                && hasInAnchorIf(region, LIVE_SENSOR, LIVE_SENSOR)) {
+            return true;
+        }
+        // A side with a source is hazardous only if it has a reported earth and no live sensor.
+        return region.hasAnchorFeature(SOURCE)
+                && hasInAnchorIf(region, movement.isClose() ? REPORTED_EARTH : LIVE_SENSOR, LIVE_SENSOR);
+    }
+
+    private static boolean hasInAnchorIf(Region region, int regionFeature, int anchorFeatures) {
+        return (region.getFeatures() & regionFeature) == 0 || region.hasAnchorFeature(anchorFeatures);
+    }
+
+    private void addRegion(View view, Predicate<Region> isAnchorValid) {
+        if (movement.affectsView(view)
+                && (movement.isEarthingSwitch()
+                        || !whatIf.areCertainlyConnected(view, movement.node1(), movement.node2()))) {
+            addRegion(view, movement.getTerminals(), isAnchorValid);
+        }
+    }
+
+    private void addRegion(View view, IntList startNodes, Predicate<Region> isAnchorValid) {
+        Region region = Region.explore(whatIf.getGraph(view), startNodes, isAnchorValid);
+        points.addAll(region.getPoints());
+        regionFeatures |= region.getFeatures();
+    }
+
+    private boolean isUnknownDisconnector(int point) {
+        return whatIf.getModel().isSwitch(point)
+                && whatIf.getModel().getSwitchKind(point) == SwitchKind.DISCONNECTOR
+                && whatIf.getState().getReading(point).isUnknown();
+    }
+
+    /** Returns the matching points other than the moved device, sorted and distinct. */
+    private int[] selectPoints(IntPredicate filter) {
+        IntArrayList selected = new IntArrayList();
+        for (int index = 0; index < points.size(); index++) {
+            int point = points.getInt(index);
+            if (point != movement.device() && filter.test(point)) {
+                selected.add(point);
+            }
+        }
+        return selected.size() < 2
+                ? selected.toIntArray()
+                : selected.intStream().sorted().distinct().toArray();
+    }
+}

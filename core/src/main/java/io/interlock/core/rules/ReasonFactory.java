@@ -1,0 +1,216 @@
+package io.interlock.core.rules;
+
+import io.interlock.core.model.GridModel;
+import io.interlock.core.rules.ConflictFinder.PermitConflict;
+import io.interlock.core.rules.EvidencePath.Evidence;
+import io.interlock.core.rules.Reason.Conflict;
+import io.interlock.core.rules.Reason.UnknownDevice;
+import io.interlock.core.rules.condition.Condition;
+import io.interlock.core.rules.condition.Movement;
+import io.interlock.core.rules.condition.Witness;
+import io.interlock.core.rules.condition.WitnessSearch;
+import io.interlock.core.topology.Certainty;
+import io.interlock.core.topology.Features;
+import io.interlock.core.topology.OutstandingCommand;
+import io.interlock.core.topology.Overlay;
+import io.interlock.core.topology.PointState;
+import io.interlock.core.topology.TopologyState;
+import io.interlock.core.topology.View;
+import io.interlock.core.topology.search.ContractedGraph;
+import io.interlock.core.topology.search.Region;
+import io.interlock.core.topology.search.WhatIf;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns findings into {@link Reason}s: their certainty, the points that they depend on, their path and their text. */
+final class ReasonFactory {
+    private static final int MAX_UNKNOWN_DEVICES = 16;
+    private static final int MAX_CAUSES_IN_TEXT = 2;
+
+    private final WhatIf whatIf;
+    private final TopologyState state;
+    private final GridModel model;
+    private final Movement movement;
+    private final HazardRules hazards;
+    private final ReasonTexts texts;
+    private final WitnessSearch search;
+
+    /** The uncertain points that decide a finding, and a world in which it holds. */
+    private record Dependency(Certainty certainty, boolean dependsOnUnknown, IntList points, Overlay world) {}
+
+    /** The parts of a reason that differ by rule. */
+    private record Detail(
+            String text,
+            Evidence evidence,
+            List<String> loads,
+            @Nullable Conflict conflict) {}
+
+    ReasonFactory(WhatIf whatIf, Movement movement, ReasonTexts texts, WitnessSearch search) {
+        this.whatIf = whatIf;
+        this.state = whatIf.getState();
+        this.model = whatIf.getModel();
+        this.movement = movement;
+        this.hazards = new HazardRules(whatIf, movement);
+        this.texts = texts;
+        this.search = search;
+    }
+
+    Reason explainViolation(Finding finding, RuleMode mode) {
+        ReasonCode rule = finding.rule();
+        IntList loadNodes = switch (rule) {
+            case LOAD_INTERRUPTION -> new SupplyRules(whatIf, movement, null).listInterruptedNodes(search);
+            case EARTH_BOUNDARY_LOAD -> hazards.listBoundaryLoadNodes();
+            default -> IntList.of();
+        };
+        List<String> loads = listLoadIds(loadNodes);
+        Evidence evidence = traceEvidence(finding, loadNodes);
+        MessageTemplate template = rule == ReasonCode.EARTH_NOT_ISOLATED && movement.isConnecting()
+                ? MessageTemplate.ISOLATION_REMOVED
+                : MessageTemplate.valueOf(rule.name());
+        String text =
+                template.formatText(Map.of("target", ReasonTexts.appendCount(evidence.target(), loads.size() - 1)));
+        return createReason(rule, mode, analyzeDependency(finding), new Detail(text, evidence, loads, null));
+    }
+
+    Reason explainConflict(PermitConflict conflict) {
+        String text = texts.formatPermit(
+                MessageTemplate.PERMIT_CONFLICT,
+                conflict.permit(),
+                conflict.finding().rule());
+        Detail detail = new Detail(text, Evidence.NONE, List.of(), texts.createConflict(conflict.permit()));
+        return createReason(ReasonCode.PERMIT_CONFLICT, RuleMode.LOCKED, analyzeDependency(conflict.finding()), detail);
+    }
+
+    Reason explainUndefinedArea(UndefinedAreaRule.Violation violation, RuleMode mode) {
+        IntList points = new IntArrayList();
+        if (violation.certainty() == Certainty.POSSIBLE) {
+            points.addAll(Region.explore(
+                            whatIf.getGraph(View.CONDUCTING),
+                            IntList.of(violation.terminal()),
+                            region -> region.hasAnchorFeature(Features.VOLTAGE))
+                    .getPoints());
+            points.removeIf(point -> point == movement.device());
+        }
+        Dependency dependency = new Dependency(
+                violation.certainty(), points.intStream().anyMatch(this::isUnknown), points, Overlay.ALL_ACTIVE);
+        String text = MessageTemplate.UNDEFINED_AREA.formatText(
+                Map.of("target", model.describeSection(model.getNodeSection(violation.terminal()))));
+        return createReason(
+                ReasonCode.UNDEFINED_AREA, mode, dependency, new Detail(text, Evidence.NONE, List.of(), null));
+    }
+
+    /**
+     * A finding is certain if no world avoids it. It depends on an unknown reading if, with the outstanding commands
+     * as in its witness, some value of the unknown readings avoids it.
+     */
+    private Dependency analyzeDependency(Finding finding) {
+        Witness witness = finding.witness();
+        Condition absence = Condition.not(finding.condition());
+        Witness safeWorld = search.findWitness(absence);
+        if (safeWorld == null) {
+            return new Dependency(Certainty.CERTAIN, false, IntList.of(), witness);
+        }
+        Witness safeReadings = finding.rule().isSupplyRule()
+                ? null
+                : search.findWitness(
+                        absence, point -> isUnknown(point) ? PointState.UNCERTAIN : witness.getState(point));
+        IntList points = new IntArrayList(witness.activePoints());
+        points.addAll((safeReadings == null ? safeWorld : safeReadings).activePoints());
+        return new Dependency(Certainty.POSSIBLE, safeReadings != null, points, witness);
+    }
+
+    private Reason createReason(ReasonCode code, RuleMode mode, Dependency dependency, Detail detail) {
+        List<UnknownDevice> unknownDevices = new ArrayList<>();
+        List<String> causes = new ArrayList<>();
+        Conflict conflict = detail.conflict();
+        if (dependency.world() instanceof Witness witness
+                && !witness.isProven()
+                && dependency.certainty() == Certainty.POSSIBLE) {
+            causes.add(MessageTemplate.SEARCH_INCOMPLETE.formatText(Map.of()));
+        }
+        int[] points = dependency.points().isEmpty()
+                ? new int[0]
+                : dependency.points().intStream().distinct().toArray();
+        int causeCount = causes.size() + points.length;
+        for (int point : points) {
+            List<OutstandingCommand> permits = state.getOutstanding(point);
+            if (conflict == null && !permits.isEmpty()) {
+                conflict = texts.createConflict(permits.getFirst());
+            }
+            if (isUnknown(point) && unknownDevices.size() < MAX_UNKNOWN_DEVICES) {
+                unknownDevices.add(texts.createUnknownDevice(point));
+            }
+            if (causes.size() < MAX_CAUSES_IN_TEXT) {
+                causes.add(
+                        isUnknown(point)
+                                ? texts.describeUnknownPoint(
+                                        point, dependency.world().getState(point) == PointState.ACTIVE)
+                                : texts.formatPermit(MessageTemplate.OUTSTANDING_PERMIT, permits.getFirst(), code));
+            }
+        }
+        String causeText = ReasonTexts.appendCount(
+                String.join(causeCount > causes.size() ? ", " : " and ", causes), causeCount - causes.size());
+        return new Reason(
+                code,
+                mode,
+                dependency.certainty(),
+                texts.formatRefusal(movement, causeText, detail.text()),
+                detail.evidence().path(),
+                List.copyOf(unknownDevices),
+                conflict,
+                detail.loads(),
+                dependency.dependsOnUnknown());
+    }
+
+    private Evidence traceEvidence(Finding finding, IntList loadNodes) {
+        Overlay world = finding.witness().isProven() ? finding.witness() : Overlay.ALL_ACTIVE;
+        ContractedGraph graph = switch (finding.rule()) {
+            case EARTH_NOT_ISOLATED ->
+                movement.isEarthing() ? hazards.createIsolationGraph() : whatIf.getGraph(View.ISOLATION);
+            case EARTH_SPREAD -> whatIf.getGraph(View.WITHOUT_TRANSFORMERS);
+            default -> whatIf.getGraph(View.CONDUCTING);
+        };
+        EvidencePath path =
+                new EvidencePath(graph, world.withPosition(movement.device(), false), movement.getTerminals());
+        return switch (finding.rule()) {
+            case ENERGIZE_EARTHED, EARTH_SPREAD -> path.traceToFeature(Features.EARTH);
+            case EARTH_NOT_ISOLATED -> path.traceToFeature(movement.isEarthing() ? Features.INFEED : Features.EARTH);
+            case VOLTAGE_PRESENT -> path.traceToFeature(Features.LIVE_SENSOR);
+            case LOAD_INTERRUPTION, EARTH_BOUNDARY_LOAD -> path.traceToLoad(loadNodes);
+            case DISCONNECTOR_UNDER_LOAD -> path.traceToFeature(Features.INFEED);
+            case DISCONNECTOR_IN_TRAVEL -> traceLoadedDisconnector(path, finding.witness());
+            default -> path.traceToFeature(Features.VOLTAGE);
+        };
+    }
+
+    private Evidence traceLoadedDisconnector(EvidencePath path, Witness witness) {
+        for (int disconnector : hazards.findExposedDisconnectors()) {
+            if (hazards.putsUnderLoad(disconnector).evaluate(witness.isProven() ? witness : Overlay.EMPTY, false)
+                    != Condition.REFUTED) {
+                return path.traceToDevice(disconnector);
+            }
+        }
+        return Evidence.NONE;
+    }
+
+    private List<String> listLoadIds(IntList nodes) {
+        if (nodes.isEmpty()) {
+            return List.of();
+        }
+        IntList loads = new IntArrayList();
+        nodes.forEach(node -> loads.addAll(model.getNodeLoads(node)));
+        return loads.intStream()
+                .sorted()
+                .distinct()
+                .mapToObj(model.getLoads()::getId)
+                .toList();
+    }
+
+    private boolean isUnknown(int point) {
+        return state.getReading(point).isUnknown();
+    }
+}

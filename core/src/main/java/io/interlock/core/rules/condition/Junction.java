@@ -1,0 +1,56 @@
+package io.interlock.core.rules.condition;
+
+import io.interlock.core.topology.Overlay;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A conjunction or a disjunction. Under negation, each acts as the other. */
+record Junction(boolean isConjunction, Condition[] operands) implements Condition {
+    @Override
+    public int evaluate(Overlay assignment, boolean negated) {
+        if (isConjunction == negated) {
+            for (Condition operand : operands) {
+                int result = operand.evaluate(assignment, negated);
+                if (result != REFUTED) {
+                    return result;
+                }
+            }
+            return REFUTED;
+        }
+        int combined = SATISFIED;
+        for (Condition operand : operands) {
+            int result = operand.evaluate(assignment, negated);
+            if (result == REFUTED) {
+                return REFUTED;
+            }
+            combined = combined == SATISFIED ? result : combined;
+        }
+        return combined;
+    }
+
+    @Override
+    public Condition requireCause(Movement movement, boolean negated) {
+        Condition[] causes = new Condition[operands.length];
+        for (int index = 0; index < operands.length; index++) {
+            causes[index] = operands[index].requireCause(movement, negated);
+        }
+        Condition anyCause = Condition.anyOf(causes);
+        return isConjunction == negated ? anyCause : Condition.allOf(negated ? Condition.not(this) : this, anyCause);
+    }
+
+    @Override
+    public List<Condition> splitCases() {
+        if (!isConjunction) {
+            return List.of(operands);
+        }
+        List<Condition> cases = new ArrayList<>();
+        for (int index = 0; index < operands.length && cases.isEmpty(); index++) {
+            for (Condition operandCase : operands[index].splitCases()) {
+                Condition[] substituted = operands.clone();
+                substituted[index] = operandCase;
+                cases.add(Condition.allOf(substituted));
+            }
+        }
+        return cases;
+    }
+}

@@ -1,0 +1,25 @@
+package io.interlock.core.topology;
+
+/** Assumed states for some points, on top of a topology state that stays unchanged. */
+@FunctionalInterface
+public interface Overlay {
+    Overlay EMPTY = point -> PointState.UNCERTAIN;
+    Overlay ALL_ACTIVE = point -> PointState.ACTIVE;
+    Overlay ALL_INACTIVE = point -> PointState.INACTIVE;
+
+    /** Returns the assumed state of {@code point}, or UNCERTAIN if this overlay makes no assumption. */
+    PointState getState(int point);
+
+    default Overlay withPosition(int device, boolean closed) {
+        PointState state = PointState.of(closed);
+        return point -> point == device ? state : getState(point);
+    }
+
+    /** Returns an overlay that consults {@code fallback} where this one makes no assumption. */
+    default Overlay withFallback(Overlay fallback) {
+        return point -> {
+            PointState state = getState(point);
+            return state == PointState.UNCERTAIN ? fallback.getState(point) : state;
+        };
+    }
+}
