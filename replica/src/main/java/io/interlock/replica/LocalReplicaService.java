@@ -1,0 +1,179 @@
+package io.interlock.replica;
+import io.interlock.archive.Archive;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.Submission;
+import io.interlock.core.api.Tokens;
+import io.interlock.core.api.User;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.state.Effects;
+import io.interlock.core.state.InterlockState;
+import io.interlock.replica.admission.AdmissionLimiter;
+import io.interlock.replica.admission.RequestPriority;
+import io.interlock.replica.monitoring.StatusTracker;
+import io.interlock.replica.peer.LeaderOperation;
+import io.interlock.replica.reads.QueryRunner;
+import io.interlock.replica.reads.UserCache;
+import io.interlock.replica.routing.OperationRouter;
+import io.interlock.transport.Cancellable;
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Admits calls from any thread and hands them to the state loop. */
+final class LocalReplicaService implements ReplicaService {
+    /** Applies to operations that compile a model or change the membership. */
+    private static final long ADMINISTRATION_TIMEOUT_MS = 30_000;
+
+    /** The admission key of cluster operations. No user has an empty name. */
+    private static final String CLUSTER_OPERATION_USER = "";
+
+    private final ReplicaContext context;
+    private final OperationRouter router;
+    private final StatusTracker statusTracker;
+    private final AdmissionLimiter limiter;
+    private final QueryRunner queries;
+    private final UserCache usersByTokenHash;
+    private final UserCache usersByName;
+    private volatile @Nullable GridModel model;
+
+    LocalReplicaService(ReplicaContext context, OperationRouter router, StatusTracker statusTracker) {
+        this.context = context;
+        this.router = router;
+        this.statusTracker = statusTracker;
+        limiter = new AdmissionLimiter(context.settings().maxPendingRequestsPerUser());
+        queries = new QueryRunner(context, statusTracker);
+        usersByTokenHash = new UserCache(context, queries, InterlockState::findUserByTokenHash);
+        usersByName = new UserCache(context, queries, InterlockState::findUser);
+        List.of(usersByTokenHash, usersByName, new ModelPublisher()).forEach(context.committed()::addListener);
+        Gauge.builder("interlock.pending.requests", limiter::getPendingCount)
+                .description("Requests that this replica has admitted and not answered")
+                .register(context.environment().meterRegistry());
+    }
+
+    @Override
+    public CompletableFuture<Optional<User>> authenticateToken(String token) {
+        return usersByTokenHash.findUser(Tokens.hashToken(token));
+    }
+
+    @Override
+    public CompletableFuture<Optional<User>> findUser(String name) {
+        return usersByName.findUser(name);
+    }
+
+    @Override
+    public CompletableFuture<Resource> submitRequest(Submission submission) {
+        Request request = submission.request();
+        boolean isUrgent = model instanceof GridModel currentModel && RequestPriority.isUrgent(request, currentModel);
+        long timeoutMs = request instanceof Request.ProposeModel
+                ? ADMINISTRATION_TIMEOUT_MS
+                : context.settings().requestTimeoutMs();
+        return admitOperation(submission.user(), isUrgent, new LeaderOperation.Decide(submission), timeoutMs);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> queryState(Consistency consistency, Function<InterlockState, T> query) {
+        return queries.queryState(consistency, query);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> queryStateCopy(Consistency consistency, Function<InterlockState, T> query) {
+        return queries.queryStateCopy(consistency, query);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> queryArchive(Function<Archive, T> query) {
+        return queries.queryArchive(query);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Decision>> findDecision(String decisionId) {
+        return queryArchive(archive -> Optional.ofNullable(archive.findDecision(decisionId)));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Permit>> findPermit(String permitId) {
+        return queryArchive(archive -> Optional.ofNullable(archive.findResource(Permit.class, permitId)));
+    }
+
+    @Override
+    public ReplicaStatus getStatus() {
+        return statusTracker.getStatus();
+    }
+
+    @Override
+    public Cancellable subscribeToCommits(CommitListener listener) {
+        context.getLoop().execute(() -> context.committed().addListener(listener));
+        return () -> context.getLoop().execute(() -> context.committed().removeListener(listener));
+    }
+
+    @Override
+    public CompletableFuture<Void> addMember(String replicaId, String address) {
+        return runClusterOperation(new LeaderOperation.AddMember(replicaId, address));
+    }
+
+    @Override
+    public CompletableFuture<Void> removeMember(String replicaId) {
+        return runClusterOperation(new LeaderOperation.RemoveMember(replicaId));
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership() {
+        return runClusterOperation(
+                new LeaderOperation.TransferLeadership(getStatus().term()));
+    }
+
+    @Override
+    public CompletableFuture<Backup> createBackup() {
+        return queries.createBackup();
+    }
+
+    private CompletableFuture<Void> runClusterOperation(LeaderOperation operation) {
+        return admitOperation(CLUSTER_OPERATION_USER, true, operation, ADMINISTRATION_TIMEOUT_MS)
+                .thenAccept(reply -> {});
+    }
+
+    private CompletableFuture<Resource> admitOperation(
+            String user, boolean isUrgent, LeaderOperation operation, long timeoutMs) {
+        // The user was authenticated against the local state, which therefore must not miss an old revocation.
+        if (!statusTracker.hasRecentState()) {
+            return CompletableFuture.failedFuture(ServiceException.createNoQuorum());
+        }
+        if (!limiter.tryAcquire(user, isUrgent)) {
+            context.metrics().shedRequests().increment();
+            return CompletableFuture.failedFuture(
+                    ServiceException.createOverloaded("Too many requests of this user are pending"));
+        }
+        CompletableFuture<Resource> reply = new CompletableFuture<>();
+        long deadlineNs = context.getLoop().getMonotonicTimeNs() + MILLISECONDS.toNanos(timeoutMs);
+        context.getLoop()
+                .execute(() -> router.routeOperation(operation, deadlineNs, result -> {
+                    limiter.release(user);
+                    result.completeFuture(reply);
+                }));
+        return reply;
+    }
+
+    private final class ModelPublisher implements CommitListener {
+        @Override
+        public void onCommit(long networkVersion, Effects effects) {
+            if (effects.modelChanged()) {
+                onSnapshotInstalled(networkVersion);
+            }
+        }
+
+        @Override
+        public void onSnapshotInstalled(long networkVersion) {
+            InterlockState state = context.committed().getState();
+            model = state.isBootstrapped() ? state.getModel() : null;
+        }
+    }
+}

@@ -1,0 +1,257 @@
+package io.interlock.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.replica.archiving.ArchiveCopier;
+import io.interlock.replica.clock.ClockSynchronizer;
+import io.interlock.replica.clock.LogClock;
+import io.interlock.replica.clock.LogTimeBounds;
+import io.interlock.replica.commit.EncodedEntry;
+import io.interlock.replica.commit.FollowerVerifier;
+import io.interlock.replica.field.GatewayEndpoint;
+import io.interlock.replica.monitoring.StatusTracker;
+import io.interlock.replica.peer.PeerMessage;
+import io.interlock.replica.peer.PeerMessage.OperationRequest;
+import io.interlock.replica.peer.PeerMessage.OperationResponse;
+import io.interlock.replica.routing.OperationRouter;
+import io.interlock.replica.sequencer.OperationExecutor;
+import io.interlock.replica.sequencer.Sequencer;
+import io.interlock.replication.LogListener;
+import io.interlock.replication.ReplicationStatus;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica: it connects the events of the replicated log to its components, all on the state loop. */
+public final class Replica implements LogListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+    private static final long TICK_INTERVAL_NS = MILLISECONDS.toNanos(20);
+    private static final long CLOCK_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(100);
+    private static final long FIELD_SUMMARY_INTERVAL_NS = SECONDS.toNanos(1);
+
+    private final String replicaId;
+    private final ReplicaEnvironment environment;
+    private final ReplicaContext context;
+    private final LogTimeBounds bounds = new LogTimeBounds();
+    private final ClockSynchronizer clockSynchronizer;
+    private final OperationRouter router;
+    private final OperationExecutor executor;
+    private final ArchiveCopier archiveCopier;
+    private final FollowerVerifier verifier;
+    private final GatewayEndpoint gateways;
+    private final StatusTracker statusTracker;
+    private final ReplicaService service;
+    private final List<Cancellable> tasks = new ArrayList<>();
+
+    private @Nullable Sequencer sequencer;
+    private boolean isLeadershipPublished;
+
+    private Replica(ReplicaSettings settings, ReplicaEnvironment environment) {
+        this.environment = environment;
+        replicaId = settings.replicaId();
+        context = ReplicaContext.create(settings, environment);
+        EventLoop loop = environment.stateLoop();
+        clockSynchronizer = new ClockSynchronizer(
+                loop, this::sendMessage, bounds, environment.random().nextLong());
+        router = new OperationRouter(
+                loop, this::sendMessage, bounds, environment.random().nextLong());
+        executor = new OperationExecutor(context);
+        archiveCopier = new ArchiveCopier(
+                loop, environment.backgroundExecutor(), environment.archive(), this::sendMessage, this::listPeerIds);
+        verifier = new FollowerVerifier(context.metrics());
+        gateways = new GatewayEndpoint(context);
+        statusTracker = new StatusTracker(environment, context.committed(), bounds, context.metrics());
+        service = new LocalReplicaService(context, router, statusTracker);
+        context.committed().addListener(gateways);
+        context.committed().addListener(statusTracker);
+    }
+
+    /** Binds the gateway address and starts the log of {@code environment}. Callable from any thread. */
+    public static Replica start(ReplicaSettings settings, ReplicaEnvironment environment) {
+        Replica replica = new Replica(settings, environment);
+        EventLoop loop = environment.stateLoop();
+        replica.tasks.addAll(replica.gateways.start());
+        replica.tasks.add(loop.schedulePeriodically(TICK_INTERVAL_NS, replica::runTick));
+        replica.tasks.add(loop.schedulePeriodically(CLOCK_PROBE_INTERVAL_NS, replica.clockSynchronizer::sendProbe));
+        replica.tasks.add(
+                loop.schedulePeriodically(FIELD_SUMMARY_INTERVAL_NS, replica.statusTracker::publishFieldSummary));
+        loop.execute(() -> environment.log().start(replica));
+        return replica;
+    }
+
+    public ReplicaService getService() {
+        return service;
+    }
+
+    /** Stops the timers and the log. The future completes on any thread. */
+    public CompletableFuture<Void> stop() {
+        tasks.forEach(Cancellable::cancel);
+        return environment.log().stop();
+    }
+
+    @Override
+    public void onCommit(long index, long term, byte[] payload) {
+        Sequencer leader = sequencer;
+        if (leader != null && leader.getClock().term() == term) {
+            leader.commitBatch(payload, entries -> {
+                entries.forEach(entry -> context.committed().applyEntry(entry, term));
+                statusTracker.publishStateSummary();
+            });
+            publishLeadership(leader);
+        } else {
+            endLeadership();
+            for (EncodedEntry entry : EncodedEntry.decodeBatch(payload)) {
+                // A replica that lags needs all its time to catch up; the offline audit covers what it skips.
+                if (statusTracker.hasRecentState()) {
+                    verifier.verifyEntry(context.committed().getState(), entry.entry());
+                }
+                context.committed().applyEntry(entry, term);
+            }
+            statusTracker.publishStateSummary();
+        }
+    }
+
+    @Override
+    public void onLeaderChange(long term, @Nullable String leaderId) {
+        endLeadership();
+        if (leaderId != null) {
+            context.metrics().leaderChanges().increment();
+        }
+        clockSynchronizer.changeLeader(replicaId.equals(leaderId) ? null : leaderId);
+        router.changeLeader(term, leaderId);
+    }
+
+    @Override
+    public void onLeaderReady(long term) {
+        InterlockState state = context.committed().getState();
+        long incarnation = environment.log().getStatus().incarnation();
+        checkLogCoversArchive(state);
+        LogClock clock = bounds.startClock(
+                term, state.getTerm(), state.getLogTimeMs(), context.getLoop().getMonotonicTimeNs());
+        if (clock.hasJumped()) {
+            context.metrics().logTimeJumps().increment();
+        }
+        sequencer = new Sequencer(context, clock, incarnation);
+        LOGGER.info(
+                "Leading term {} from network version {}; log time {}",
+                term,
+                state.getVersion(),
+                clock.hasJumped() ? "jumps, which expires all permits and readings" : "continues");
+    }
+
+    @Override
+    public CompletableFuture<byte[]> takeSnapshot(long index) {
+        return context.committed().takeSnapshot();
+    }
+
+    @Override
+    public CompletableFuture<Void> installSnapshot(long index, byte[] snapshot) {
+        endLeadership();
+        return context.committed().installSnapshot(snapshot, archiveCopier);
+    }
+
+    @Override
+    public void onMessage(String senderId, byte[] payload) {
+        PeerMessage message;
+        try {
+            message = BinaryCodec.decode(payload, PeerMessage.class);
+        } catch (InvalidInputException e) {
+            LOGGER.warn("Dropped a message of replica {}: {}", senderId, e.getMessage());
+            return;
+        }
+        handleMessage(senderId, message);
+    }
+
+    @Override
+    public void onFatalError(String message, Throwable cause) {
+        endLeadership();
+        environment.fatalErrorHandler().accept(message, cause);
+    }
+
+    /** New entries would otherwise reuse versions that the archive holds, and would never be archived. */
+    private void checkLogCoversArchive(InterlockState state) {
+        if (environment.archive().getLastVersion() > state.getVersion()) {
+            throw new IllegalStateException(
+                    "The archive reaches network version %d, but the log ends at %d; restore a backup"
+                            .formatted(environment.archive().getLastVersion(), state.getVersion()));
+        }
+    }
+
+    /** Log time may leave the leader only after a commit, which guarantees that every later leader continues it. */
+    private void publishLeadership(Sequencer leader) {
+        if (!isLeadershipPublished) {
+            isLeadershipPublished = true;
+            clockSynchronizer.publishClock(leader.getClock());
+            gateways.startLeading(leader);
+            handleNewBound();
+        }
+    }
+
+    private void handleNewBound() {
+        statusTracker.publishStateSummary();
+        router.sendUnsentCalls();
+    }
+
+    private void endLeadership() {
+        if (sequencer != null) {
+            sequencer.close();
+            sequencer = null;
+            isLeadershipPublished = false;
+            gateways.stopLeading();
+        }
+    }
+
+    private void runTick() {
+        if (sequencer != null) {
+            sequencer.advanceTime();
+        }
+        router.expireCalls();
+        context.readBarrier().expireWaiters();
+        context.committed().getArchiveWriter().scheduleWrite(environment.backgroundExecutor());
+    }
+
+    private List<String> listPeerIds() {
+        return environment.log().getStatus().members().stream()
+                .map(ReplicationStatus.Member::replicaId)
+                .filter(id -> !id.equals(replicaId))
+                .toList();
+    }
+
+    private void sendMessage(String receiverId, PeerMessage message) {
+        if (receiverId.equals(replicaId)) {
+            handleMessage(replicaId, message);
+        } else {
+            environment.log().sendMessage(receiverId, BinaryCodec.encode(message));
+        }
+    }
+
+    private void handleMessage(String senderId, PeerMessage message) {
+        switch (message) {
+            case OperationRequest request -> {
+                if (sequencer != null && sequencer.getClock().term() == request.term()) {
+                    executor.executeOperation(
+                            sequencer,
+                            request,
+                            result -> sendMessage(senderId, new OperationResponse(request.callId(), result)));
+                }
+            }
+            case OperationResponse response -> router.handleResponse(response);
+            case PeerMessage.ClockRequest request -> clockSynchronizer.handleRequest(senderId, request);
+            case PeerMessage.ClockResponse response -> {
+                clockSynchronizer.handleResponse(response);
+                handleNewBound();
+            }
+            case PeerMessage.ArchiveRequest request -> archiveCopier.handleRequest(senderId, request);
+            case PeerMessage.ArchiveResponse response -> archiveCopier.handleResponse(response);
+        }
+    }
+}

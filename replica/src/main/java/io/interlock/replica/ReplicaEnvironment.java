@@ -1,0 +1,35 @@
+package io.interlock.replica;
+import io.interlock.archive.Archive;
+import io.interlock.archive.History;
+
+import io.interlock.replication.ReplicatedLog;
+import io.interlock.transport.EventLoop;
+import io.interlock.transport.Network;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The threads and devices of one replica, real or simulated.
+ *
+ * @param stateLoop owns the state; it must be the application loop of {@code log}
+ * @param backgroundExecutor archives, encodes snapshots and compiles models
+ * @param queryExecutor runs the users' heavy queries
+ * @param wallClock labels decisions; no rule reads it
+ * @param random used at start only; it must not repeat its values after a restart
+ * @param fatalErrorHandler ends the process
+ */
+public record ReplicaEnvironment(
+        EventLoop stateLoop,
+        Executor backgroundExecutor,
+        Executor queryExecutor,
+        Network network,
+        ReplicatedLog log,
+        Archive archive,
+        History history,
+        InstantSource wallClock,
+        RandomGenerator random,
+        MeterRegistry meterRegistry,
+        BiConsumer<String, Throwable> fatalErrorHandler) {}

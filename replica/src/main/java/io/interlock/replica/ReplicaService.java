@@ -1,0 +1,78 @@
+package io.interlock.replica;
+
+import io.interlock.archive.Archive;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.Submission;
+import io.interlock.core.api.User;
+import io.interlock.core.state.InterlockState;
+import io.interlock.transport.Cancellable;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The operations of one replica. Every method is thread-safe and returns without blocking.
+ *
+ * <p>A future fails with {@link RejectedException} if the request is wrong, and with {@link ServiceException} on
+ * overload or at the request timeout. It completes on one of the replica's threads, so a caller must move to its own
+ * thread before it does further work.
+ */
+public interface ReplicaService {
+    /** How current a read must be. */
+    enum Consistency {
+        /** Includes every entry that was committed before the call. Costs one round trip to a majority. */
+        LINEARIZABLE,
+        /** Local, and at most a second old. Fails at once without {@link ReplicaStatus#hasQuorum}. */
+        RECENT
+    }
+
+    /** Returns the enabled user who owns {@code token}. For a known token, the future is already complete. */
+    CompletableFuture<Optional<User>> authenticateToken(String token);
+
+    /** Returns the enabled user called {@code name}. For a known user, the future is already complete. */
+    CompletableFuture<Optional<User>> findUser(String name);
+
+    /** Has the leader decide {@code submission}, and returns the reply once it is committed. */
+    CompletableFuture<Resource> submitRequest(Submission submission);
+
+    /**
+     * Runs {@code query} on the state thread, where it delays decisions: it must take well under a millisecond, and must
+     * not retain the state.
+     */
+    <T> CompletableFuture<T> queryState(Consistency consistency, Function<InterlockState, T> query);
+
+    /**
+     * Runs {@code query} on a worker thread with exclusive use of a copy of the state, for colorings, schedules and
+     * plans. Later queries reuse the copy, so {@code query} must neither apply entries to it nor retain it.
+     */
+    <T> CompletableFuture<T> queryStateCopy(Consistency consistency, Function<InterlockState, T> query);
+
+    /** Runs {@code query} on a worker thread, once the archive has every entry committed before the call. */
+    <T> CompletableFuture<T> queryArchive(Function<Archive, T> query);
+
+    /** Returns a logged decision. Linearizable. */
+    CompletableFuture<Optional<Decision>> findDecision(String decisionId);
+
+    /** Returns an outstanding or ended permit. Linearizable. */
+    CompletableFuture<Optional<Permit>> findPermit(String permitId);
+
+    ReplicaStatus getStatus();
+
+    /** Subscribes {@code listener}, whose first call is {@link CommitListener#onSnapshotInstalled}. */
+    Cancellable subscribeToCommits(CommitListener listener);
+
+    /** Adds the replica that listens at {@code address}, or changes its address. The caller checks authorization. */
+    CompletableFuture<Void> addMember(String replicaId, String address);
+
+    /** Removes a member other than the leader. The caller checks authorization. */
+    CompletableFuture<Void> removeMember(String replicaId);
+
+    /** Has the leader, whichever replica that is, transfer its leadership. The caller checks authorization. */
+    CompletableFuture<Void> transferLeadership();
+
+    /** Captures the state and the archive, with every entry committed before the call. */
+    CompletableFuture<Backup> createBackup();
+}

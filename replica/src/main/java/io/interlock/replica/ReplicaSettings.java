@@ -1,0 +1,44 @@
+package io.interlock.replica;
+
+import io.interlock.core.InvalidInputException;
+
+/**
+ * The settings of a replica beyond those of its log.
+ *
+ * @param gatewayAddress the {@code host:port} at which it accepts gateways
+ * @param liveVoltagePercent the share of nominal voltage from which a sensor is live
+ * @param requestTimeoutMs the time after which an unanswered request fails as unavailable
+ * @param maxPendingRequestsPerUser the unanswered requests of one user beyond which more are shed
+ */
+public record ReplicaSettings(
+        String replicaId,
+        String gatewayAddress,
+        double liveVoltagePercent,
+        int requestTimeoutMs,
+        int maxPendingRequestsPerUser) {
+    public static final double DEFAULT_LIVE_VOLTAGE_PERCENT = 30;
+    public static final int DEFAULT_REQUEST_TIMEOUT_MS = 2_000;
+    public static final int DEFAULT_MAX_PENDING_REQUESTS_PER_USER = 2_048;
+
+    public ReplicaSettings {
+        checkRange("liveVoltagePercent", liveVoltagePercent, 1, 80);
+        checkRange("requestTimeoutMs", requestTimeoutMs, 50, 30_000);
+        checkRange("maxPendingRequestsPerUser", maxPendingRequestsPerUser, 1, 100_000);
+    }
+
+    /** Returns the default settings. */
+    public static ReplicaSettings of(String replicaId, String gatewayAddress) {
+        return new ReplicaSettings(
+                replicaId,
+                gatewayAddress,
+                DEFAULT_LIVE_VOLTAGE_PERCENT,
+                DEFAULT_REQUEST_TIMEOUT_MS,
+                DEFAULT_MAX_PENDING_REQUESTS_PER_USER);
+    }
+
+    private static void checkRange(String name, Number value, int minimum, int maximum) {
+        if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
+            throw new InvalidInputException(name + " is " + value + ", expected " + minimum + " to " + maximum);
+        }
+    }
+}

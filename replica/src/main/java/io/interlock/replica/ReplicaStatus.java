@@ -1,0 +1,32 @@
+package io.interlock.replica;
+
+import io.interlock.replication.ReplicationStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one replica knows about itself, the cluster and the field.
+ *
+ * @param ready whether the replica has a quorum, votes, and holds the complete archive
+ * @param hasQuorum whether its state is provably recent
+ * @param detail why it is not ready, or empty
+ * @param stateAgeMs an upper bound on the age of its last applied entry, or null if none is known
+ * @param verificationMismatchCount the logged decisions that this process checked again with another result
+ */
+public record ReplicaStatus(
+        String id,
+        ReplicationStatus.Role role,
+        @Nullable String leaderId,
+        long term,
+        long incarnation,
+        boolean ready,
+        boolean hasQuorum,
+        String detail,
+        @Nullable Long stateAgeMs,
+        long networkVersion,
+        long logTimeMs,
+        int stationCount,
+        int freshStationCount,
+        int outstandingPermitCount,
+        long verificationMismatchCount,
+        List<ReplicationStatus.Member> members) {}

@@ -1,0 +1,70 @@
+package io.interlock.replica.admission;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bounded queue that serves users round-robin, and the urgent items of a user first. On overflow it evicts the newest
+ * item of the user with the most items, an urgent one only if that user has no other.
+ */
+public final class FairQueue<T> {
+    private final int capacity;
+    private final LinkedHashMap<String, UserQueue<T>> queueByUser = new LinkedHashMap<>();
+    private int size;
+
+    private static final class UserQueue<T> {
+        final ArrayDeque<T> urgentItems = new ArrayDeque<>(1);
+        final ArrayDeque<T> normalItems = new ArrayDeque<>(1);
+
+        int getSize() {
+            return urgentItems.size() + normalItems.size();
+        }
+    }
+
+    public FairQueue(int capacity) {
+        this.capacity = capacity;
+    }
+
+    /** Adds {@code item} and returns the evicted item, which may be {@code item} itself, or null. */
+    public @Nullable T add(String user, boolean isUrgent, T item) {
+        UserQueue<T> queue = queueByUser.computeIfAbsent(user, key -> new UserQueue<>());
+        (isUrgent ? queue.urgentItems : queue.normalItems).addLast(item);
+        return ++size > capacity ? evictItem() : null;
+    }
+
+    /** Removes and returns the next item, or null if the queue is empty. */
+    public @Nullable T poll() {
+        Map.Entry<String, UserQueue<T>> first = queueByUser.pollFirstEntry();
+        if (first == null) {
+            return null;
+        }
+        UserQueue<T> queue = first.getValue();
+        T item = (queue.urgentItems.isEmpty() ? queue.normalItems : queue.urgentItems).removeFirst();
+        if (queue.getSize() > 0) {
+            queueByUser.put(first.getKey(), queue);
+        }
+        size--;
+        return item;
+    }
+
+    public boolean isEmpty() {
+        return size == 0;
+    }
+
+    private T evictItem() {
+        Map.Entry<String, UserQueue<T>> longest = Collections.max(
+                queueByUser.entrySet(),
+                Comparator.comparingInt(entry -> entry.getValue().getSize()));
+        UserQueue<T> queue = longest.getValue();
+        T item = (queue.normalItems.isEmpty() ? queue.urgentItems : queue.normalItems).removeLast();
+        if (queue.getSize() == 0) {
+            queueByUser.remove(longest.getKey());
+        }
+        size--;
+        return item;
+    }
+}

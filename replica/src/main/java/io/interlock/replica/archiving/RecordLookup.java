@@ -1,0 +1,11 @@
+package io.interlock.replica.archiving;
+
+import io.interlock.core.api.Receipt;
+import io.interlock.core.state.ArchiveLookup;
+import org.jspecify.annotations.Nullable;
+
+/** Finds past decisions, ended permits and idempotency keys. */
+public interface RecordLookup extends ArchiveLookup {
+    @Nullable
+    Receipt findReceipt(String user, String requestId);
+}

@@ -1,0 +1,125 @@
+package io.interlock.replica.commit;
+import io.interlock.archive.ArchiveEntry;
+import io.interlock.archive.History;
+
+import io.interlock.core.api.EncodedModel;
+import io.interlock.core.state.Effects;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.ModelCache;
+import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.codec.ModelCodec;
+import io.interlock.replica.CommitListener;
+import io.interlock.replica.ReplicaEnvironment;
+import io.interlock.replica.archiving.ArchiveCopier;
+import io.interlock.replica.archiving.ArchiveWriter;
+import io.interlock.replica.archiving.RecordLookup;
+import io.interlock.replica.archiving.RecordOverlay;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The state after all committed entries, with the archive that belongs to it. Used on the state thread. */
+public final class CommittedState {
+    private final ReplicaEnvironment environment;
+    private final ModelCache models = new ModelCache(ModelCodec::decodeModel);
+    private final ArchiveWriter archiveWriter;
+    private final RecordOverlay unwrittenRecords;
+    private final List<CommitListener> listeners = new ArrayList<>();
+
+    private InterlockState state = new InterlockState(models);
+    private long archivedVersion;
+
+    public CommittedState(ReplicaEnvironment environment) {
+        this.environment = environment;
+        archiveWriter = new ArchiveWriter(environment.archive(), environment.history());
+        unwrittenRecords = new RecordOverlay(archiveWriter);
+    }
+
+    public InterlockState getState() {
+        return state;
+    }
+
+    public ModelCache getModels() {
+        return models;
+    }
+
+    public ArchiveWriter getArchiveWriter() {
+        return archiveWriter;
+    }
+
+    /** Returns a lookup that covers every committed entry. */
+    public RecordLookup getRecords() {
+        return unwrittenRecords;
+    }
+
+    public void addListener(CommitListener listener) {
+        listeners.add(listener);
+        listener.onSnapshotInstalled(state.getVersion());
+    }
+
+    public void removeListener(CommitListener listener) {
+        listeners.remove(listener);
+    }
+
+    /** Applies an entry that was committed with the term {@code appendTerm}. */
+    public void applyEntry(EncodedEntry encoded, long appendTerm) {
+        Effects effects = state.applyEntry(encoded.entry(), appendTerm);
+        if (!effects.applied()) {
+            return;
+        }
+        long version = state.getVersion();
+        ArchiveEntry archiveEntry = ArchiveEntry.create(encoded.entry(), effects);
+        if (archiveEntry != null) {
+            archivedVersion = version;
+            unwrittenRecords.addRecords(version, effects);
+        }
+        archiveWriter.enqueueEntry(History.Item.ofEntry(version, encoded.bytes()), archiveEntry);
+        unwrittenRecords.removeRecords(archiveWriter.getWrittenVersion());
+        if (effects.proposedModel() instanceof EncodedModel model) {
+            environment.backgroundExecutor().execute(() -> models.prepareModel(model));
+        }
+        listeners.forEach(listener -> listener.onCommit(version, effects));
+    }
+
+    /** Encodes the state in the background, and makes the archive durable so that the log may be compacted. */
+    public CompletableFuture<byte[]> takeSnapshot() {
+        InterlockState copy = state.copy();
+        long copyArchivedVersion = archivedVersion;
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    ReplicaSnapshot snapshot = ReplicaSnapshot.captureState(copy, copyArchivedVersion);
+                    archiveWriter.writeBacklog();
+                    environment.history().offerCheckpoint(copy.getVersion(), copy.getLogTimeMs(), snapshot.state());
+                    syncStores();
+                    return BinaryCodec.encode(snapshot);
+                },
+                environment.backgroundExecutor());
+    }
+
+    /** Replaces the state, once {@code copier} has completed the archive up to the snapshot. */
+    public CompletableFuture<Void> installSnapshot(byte[] bytes, ArchiveCopier copier) {
+        ReplicaSnapshot snapshot = BinaryCodec.decode(bytes, ReplicaSnapshot.class);
+        return copier.copyArchive(snapshot.archivedVersion())
+                .thenApplyAsync(ignored -> loadSnapshot(snapshot), environment.backgroundExecutor())
+                .thenAcceptAsync(
+                        restored -> {
+                            state = restored;
+                            archivedVersion = snapshot.archivedVersion();
+                            listeners.forEach(listener -> listener.onSnapshotInstalled(restored.getVersion()));
+                        },
+                        environment.stateLoop());
+    }
+
+    private InterlockState loadSnapshot(ReplicaSnapshot snapshot) {
+        InterlockState restored = snapshot.restoreState(models);
+        archiveWriter.writeBacklog();
+        environment.history().addCheckpoint(restored.getVersion(), restored.getLogTimeMs(), snapshot.state());
+        syncStores();
+        return restored;
+    }
+
+    private void syncStores() {
+        environment.archive().sync();
+        environment.history().sync();
+    }
+}

@@ -1,0 +1,38 @@
+package io.interlock.replica.commit;
+import io.interlock.archive.Archive;
+import io.interlock.archive.store.MemoryStore;
+
+import io.interlock.core.state.Decider;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.ModelCache;
+import io.interlock.core.state.StateSnapshot;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.codec.ModelCodec;
+
+/**
+ * The stored form of a snapshot of the replicated log.
+ *
+ * @param archivedVersion the network version of the last archive entry, which a replica needs beside the state
+ * @param state the encoded {@link StateSnapshot}
+ */
+public record ReplicaSnapshot(long archivedVersion, byte[] state) {
+    static ReplicaSnapshot captureState(InterlockState state, long archivedVersion) {
+        return new ReplicaSnapshot(archivedVersion, BinaryCodec.encode(state.createSnapshot()));
+    }
+
+    /** Validates {@code bootstrap} and returns the snapshot from which every replica of the new cluster starts. */
+    public static byte[] encodeInitialSnapshot(EntryContent.Bootstrap bootstrap, long wallTimeMs) {
+        InterlockState state = new InterlockState(new ModelCache(ModelCodec::decodeModel));
+        Decider decider = new Decider(state, 0, new Archive(new MemoryStore()), (entry, effects) -> {});
+        decider.startTerm(0, wallTimeMs, true);
+        decider.decideBootstrap(bootstrap);
+        return BinaryCodec.encode(captureState(state, 0));
+    }
+
+    InterlockState restoreState(ModelCache models) {
+        InterlockState restored = InterlockState.fromSnapshot(BinaryCodec.decode(state, StateSnapshot.class), models);
+        restored.getProposedModels().forEach(models::prepareModel);
+        return restored;
+    }
+}

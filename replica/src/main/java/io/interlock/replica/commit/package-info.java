@@ -1,0 +1,2 @@
+/** The committed side of a replica: applying, verifying and snapshotting the log. */
+package io.interlock.replica.commit;

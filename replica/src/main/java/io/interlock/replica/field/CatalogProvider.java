@@ -1,0 +1,59 @@
+package io.interlock.replica.field;
+
+import io.interlock.core.model.GridModel;
+import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
+import io.interlock.protocol.gateway.ReplicaToGateway.SensorThreshold;
+import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The catalog of one model. It is encoded once, on first use, and never on the state thread. */
+final class CatalogProvider {
+    private final String modelHash;
+    private final GridModel model;
+    private final double liveVoltagePercent;
+    private byte[] frame = {};
+
+    CatalogProvider(InterlockState state, double liveVoltagePercent) {
+        this.modelHash = state.getEncodedModel().hash();
+        this.model = state.getModel();
+        this.liveVoltagePercent = liveVoltagePercent;
+    }
+
+    String getCatalogId() {
+        return modelHash + "@" + liveVoltagePercent;
+    }
+
+    boolean describesModelOf(InterlockState state) {
+        return modelHash.equals(state.getEncodedModel().hash());
+    }
+
+    synchronized byte[] encodeCatalog() {
+        if (frame.length == 0) {
+            List<StationPoints> stations = IntStream.range(
+                            0, model.getStations().size())
+                    .mapToObj(this::listPoints)
+                    .toList();
+            frame = BinaryCodec.encode(new Catalog(getCatalogId(), stations));
+        }
+        return frame;
+    }
+
+    private StationPoints listPoints(int station) {
+        List<String> switches = new ArrayList<>();
+        List<SensorThreshold> sensors = new ArrayList<>();
+        for (int point : model.getStationPoints(station)) {
+            String pointId = model.getPoints().getId(point);
+            if (model.isSwitch(point)) {
+                switches.add(pointId);
+            } else {
+                double nominalKv = model.getNode(model.getNode1(point)).nominalKv();
+                sensors.add(new SensorThreshold(pointId, nominalKv * liveVoltagePercent / 100));
+            }
+        }
+        return new StationPoints(model.getStations().getId(station), switches, sensors);
+    }
+}

@@ -1,0 +1,218 @@
+package io.interlock.replica.field;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.core.state.Effects;
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.telemetry.TelemetryBatch;
+import io.interlock.core.telemetry.TelemetryResult;
+import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
+import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.replica.CommitListener;
+import io.interlock.replica.ReplicaContext;
+import io.interlock.replica.clock.LogClock;
+import io.interlock.replica.sequencer.Sequencer;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.EventLoop;
+import io.interlock.transport.Framing;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts gateways on every replica, so that a new leader can use their connections at once. */
+public final class GatewayEndpoint implements CommitListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayEndpoint.class);
+    private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(100);
+    private static final long PROBLEM_LOG_INTERVAL_NS = SECONDS.toNanos(10);
+
+    /** Silence is counted in heartbeats and not in time, so that a pause of this process disconnects nobody. */
+    private static final int MAX_SILENT_HEARTBEATS = 50;
+
+    private final ReplicaContext context;
+    private final Map<String, GatewaySession> sessionByGateway = new TreeMap<>();
+
+    private @Nullable Leadership leadership;
+    private long nextProblemLogNs;
+
+    private record Leadership(Sequencer sequencer, CatalogProvider catalog) {}
+
+    public GatewayEndpoint(ReplicaContext context) {
+        this.context = context;
+        nextProblemLogNs = context.getLoop().getMonotonicTimeNs();
+    }
+
+    /** Binds the gateway address, and returns the tasks to cancel at shutdown. */
+    public List<Cancellable> start() {
+        EventLoop loop = context.getLoop();
+        Framing framing = Framing.ofLengthPrefix(ReplicaToGateway.MAX_FRAME_BYTES);
+        return List.of(
+                context.environment()
+                        .network()
+                        .listen(
+                                loop,
+                                context.settings().gatewayAddress(),
+                                framing,
+                                () -> new GatewaySession(this, loop)),
+                loop.schedulePeriodically(HEARTBEAT_INTERVAL_NS, this::checkSessions));
+    }
+
+    /** Announces the leader. An entry of its term must be committed. */
+    public void startLeading(Sequencer sequencer) {
+        leadership = createLeadership(sequencer);
+        sessionByGateway.values().forEach(this::initializeSession);
+        context.committed().getState().getStationLinks().stream()
+                .flatMap(link -> link.gateways().stream())
+                .filter(gatewayId -> !sessionByGateway.containsKey(gatewayId))
+                .distinct()
+                .forEach(this::logLinkLoss);
+    }
+
+    public void stopLeading() {
+        leadership = null;
+        sessionByGateway.values().forEach(GatewaySession::discardUncommittedBatches);
+    }
+
+    @Override
+    public void onCommit(long networkVersion, Effects effects) {
+        if (leadership == null) {
+            return;
+        }
+        if (effects.modelChanged()) {
+            leadership = createLeadership(leadership.sequencer());
+            sessionByGateway.values().forEach(this::sendHeartbeat);
+        }
+        for (FieldCommand command : effects.fieldCommands()) {
+            byte[] frame = BinaryCodec.encode(new ReplicaToGateway.DeliverCommand(command));
+            sessionByGateway.values().forEach(session -> session.sendFrame(frame));
+        }
+    }
+
+    @Override
+    public void onSnapshotInstalled(long networkVersion) {}
+
+    void addSession(GatewaySession session) {
+        GatewaySession replaced = sessionByGateway.put(session.getGatewayId(), session);
+        if (replaced != null) {
+            replaced.close("the gateway opened a new connection");
+        }
+        initializeSession(session);
+    }
+
+    void removeSession(GatewaySession session) {
+        if (sessionByGateway.remove(session.getGatewayId(), session)) {
+            logLinkLoss(session.getGatewayId());
+        }
+    }
+
+    void handleMessage(GatewaySession session, GatewayToReplica message, int frameBytes) {
+        if (leadership != null) {
+            switch (message) {
+                case GatewayToReplica.KeepAlive keepAlive -> {}
+                case GatewayToReplica.CatalogRequest request -> sendCatalog(leadership.catalog(), session);
+                case ReportBatch batch -> handleBatch(leadership, session, batch, frameBytes);
+            }
+        }
+    }
+
+    private Leadership createLeadership(Sequencer sequencer) {
+        return new Leadership(
+                sequencer,
+                new CatalogProvider(
+                        context.committed().getState(), context.settings().liveVoltagePercent()));
+    }
+
+    private void handleBatch(Leadership leader, GatewaySession session, ReportBatch batch, int frameBytes) {
+        if (batch.term() != leader.sequencer().getClock().term()
+                || !batch.catalogId().equals(leader.catalog().getCatalogId())
+                || !leader.catalog().describesModelOf(leader.sequencer().getSpeculativeState())) {
+            return;
+        }
+        TelemetryBatch telemetry = new TelemetryBatch(
+                session.getGatewayId(),
+                batch.reports(),
+                listStations(batch, true),
+                listStations(batch, false),
+                batch.hasAllLinks());
+        long batchId = batch.batchId();
+        session.addUncommittedBatch(frameBytes);
+        TelemetryResult result =
+                leader.sequencer().submitTelemetry(telemetry, () -> session.acknowledgeBatch(batchId, frameBytes));
+        if (!result.snapshotRequests().isEmpty()) {
+            session.sendMessage(new ReplicaToGateway.SnapshotRequest(result.snapshotRequests()));
+        }
+        if (!result.problems().isEmpty()) {
+            reportProblems(session, result.problems());
+        }
+    }
+
+    private static List<String> listStations(ReportBatch batch, boolean isUp) {
+        return batch.links().stream()
+                .filter(link -> link.isUp() == isUp)
+                .map(LinkState::station)
+                .toList();
+    }
+
+    private void reportProblems(GatewaySession session, List<String> problems) {
+        context.metrics().telemetryProblems().increment();
+        long nowNs = context.getLoop().getMonotonicTimeNs();
+        if (nowNs - nextProblemLogNs >= 0) {
+            nextProblemLogNs = nowNs + PROBLEM_LOG_INTERVAL_NS;
+            LOGGER.warn("Dropped telemetry of gateway {}: {}", session.getGatewayId(), problems);
+        }
+    }
+
+    private void logLinkLoss(String gatewayId) {
+        if (leadership != null) {
+            leadership
+                    .sequencer()
+                    .submitTelemetry(new TelemetryBatch(gatewayId, List.of(), List.of(), List.of(), true), () -> {});
+        }
+    }
+
+    private void sendCatalog(CatalogProvider catalog, GatewaySession session) {
+        if (session.tryStartCatalogTransfer()) {
+            context.environment().backgroundExecutor().execute(() -> {
+                byte[] frame = catalog.encodeCatalog();
+                context.getLoop().execute(() -> session.finishCatalogTransfer(frame));
+            });
+        }
+    }
+
+    /** An earlier leader or connection may have failed between the commit of a dispatch and its delivery. */
+    private void initializeSession(GatewaySession session) {
+        if (leadership != null) {
+            sendHeartbeat(session);
+            context.committed()
+                    .getState()
+                    .getUnresolvedCommands()
+                    .forEach(command -> session.sendMessage(new ReplicaToGateway.DeliverCommand(command)));
+        }
+    }
+
+    private void checkSessions() {
+        for (GatewaySession session : sessionByGateway.values()) {
+            sendHeartbeat(session);
+            if (session.countSilentInterval() > MAX_SILENT_HEARTBEATS) {
+                session.close("no frame for " + MAX_SILENT_HEARTBEATS + " heartbeat intervals");
+            }
+        }
+    }
+
+    private void sendHeartbeat(GatewaySession session) {
+        if (leadership != null) {
+            LogClock clock = leadership.sequencer().getClock();
+            session.sendMessage(new ReplicaToGateway.LeaderHeartbeat(
+                    clock.term(),
+                    context.committed().getState().getIncarnation(),
+                    clock.getTimeMs(context.getLoop().getMonotonicTimeNs()),
+                    leadership.catalog().getCatalogId()));
+        }
+    }
+}

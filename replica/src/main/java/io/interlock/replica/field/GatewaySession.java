@@ -1,0 +1,157 @@
+package io.interlock.replica.field;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.transport.Connection;
+import io.interlock.transport.ConnectionHandler;
+import io.interlock.transport.EventLoop;
+import io.interlock.transport.Identity;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connection of one gateway. It stops reading while the gateway has too much uncommitted, or has used more than
+ * its share of the state thread, so that a flooding gateway delays only its own telemetry.
+ */
+final class GatewaySession implements ConnectionHandler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewaySession.class);
+    private static final int MAX_UNCOMMITTED_BATCHES = 32;
+    private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
+
+    /** A gateway may use one part in this many of the state thread's time, after a burst. */
+    private static final long TIME_SHARE_DIVISOR = 2;
+
+    private static final long MAX_BURST_NS = MILLISECONDS.toNanos(10);
+
+    private final GatewayEndpoint endpoint;
+    private final EventLoop loop;
+
+    private @Nullable Connection connection;
+    private String gatewayId = "";
+    private int uncommittedBatchCount;
+    private long uncommittedBytes;
+    private long chargedUntilNs;
+    private boolean isThrottled;
+    private boolean isReading = true;
+    private boolean isCatalogPending;
+    private int silentIntervalCount;
+
+    GatewaySession(GatewayEndpoint endpoint, EventLoop loop) {
+        this.endpoint = endpoint;
+        this.loop = loop;
+        chargedUntilNs = loop.getMonotonicTimeNs();
+    }
+
+    @Override
+    public void onOpen(Connection newConnection) {
+        Identity peer = newConnection.getPeer();
+        if (peer == null || peer.role() != Identity.Role.GATEWAY) {
+            LOGGER.warn("Refused {} at the gateway address, expected a gateway certificate", peer);
+            newConnection.close("the peer is not a gateway");
+            return;
+        }
+        connection = newConnection;
+        gatewayId = peer.id();
+        LOGGER.info("Gateway {} connected", gatewayId);
+        endpoint.addSession(this);
+    }
+
+    @Override
+    public void onFrame(byte[] payload) {
+        long startNs = loop.getMonotonicTimeNs();
+        silentIntervalCount = 0;
+        endpoint.handleMessage(this, BinaryCodec.decode(payload, GatewayToReplica.class), payload.length);
+        long endNs = loop.getMonotonicTimeNs();
+        chargedUntilNs = startNs + Math.max(0, chargedUntilNs - startNs) + TIME_SHARE_DIVISOR * (endNs - startNs);
+        if (!isThrottled && chargedUntilNs - endNs > MAX_BURST_NS) {
+            // A pause of this process during a frame must not be charged in full, so the debt is capped.
+            chargedUntilNs = endNs + MAX_BURST_NS;
+            setThrottled(true);
+            loop.schedule(MAX_BURST_NS, () -> setThrottled(false));
+        }
+    }
+
+    @Override
+    public void onClose(String reason) {
+        if (connection != null) {
+            connection = null;
+            LOGGER.info("Gateway {} disconnected: {}", gatewayId, reason);
+            endpoint.removeSession(this);
+        }
+    }
+
+    String getGatewayId() {
+        return gatewayId;
+    }
+
+    /** Counts one more interval, and returns the number of intervals since the last frame. */
+    int countSilentInterval() {
+        return isReading ? ++silentIntervalCount : 0;
+    }
+
+    void sendMessage(ReplicaToGateway message) {
+        sendFrame(BinaryCodec.encode(message));
+    }
+
+    void sendFrame(byte[] frame) {
+        if (connection != null) {
+            connection.send(frame);
+        }
+    }
+
+    /** Returns false if an earlier request is still being served. */
+    boolean tryStartCatalogTransfer() {
+        boolean wasPending = isCatalogPending;
+        isCatalogPending = true;
+        return !wasPending;
+    }
+
+    void finishCatalogTransfer(byte[] frame) {
+        isCatalogPending = false;
+        sendFrame(frame);
+    }
+
+    void addUncommittedBatch(int frameBytes) {
+        uncommittedBatchCount++;
+        uncommittedBytes += frameBytes;
+        updateReading();
+    }
+
+    void acknowledgeBatch(long batchId, int frameBytes) {
+        sendMessage(new ReplicaToGateway.BatchCommitted(batchId));
+        uncommittedBatchCount--;
+        uncommittedBytes -= frameBytes;
+        updateReading();
+    }
+
+    void discardUncommittedBatches() {
+        uncommittedBatchCount = 0;
+        uncommittedBytes = 0;
+        updateReading();
+    }
+
+    void close(String reason) {
+        if (connection != null) {
+            connection.close(reason);
+        }
+    }
+
+    private void setThrottled(boolean newIsThrottled) {
+        isThrottled = newIsThrottled;
+        updateReading();
+    }
+
+    private void updateReading() {
+        boolean shouldRead = !isThrottled
+                && uncommittedBatchCount < MAX_UNCOMMITTED_BATCHES
+                && uncommittedBytes < MAX_UNCOMMITTED_BYTES;
+        if (connection != null && shouldRead != isReading) {
+            isReading = shouldRead;
+            connection.setReading(shouldRead);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.interlock.replica.monitoring;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.stream.LongStream;
+
+/** The counters and timers of a replica. {@link StatusTracker} registers the gauges. */
+public record ReplicaMetrics(
+        Timer decisionDuration,
+        Timer commitDuration,
+        Counter shedRequests,
+        Counter replayedRequests,
+        Counter sequencerErrors,
+        Counter verifiedDecisions,
+        Counter verificationMismatches,
+        Counter leaderChanges,
+        Counter logTimeJumps,
+        Counter telemetryProblems) {
+    public static ReplicaMetrics registerMeters(MeterRegistry registry) {
+        return new ReplicaMetrics(
+                registerTimer(registry, "sequencer.decision", "Time to decide one request on the leader"),
+                registerTimer(registry, "log.commit", "Time from appending a batch to its commit on the leader"),
+                registerCounter(registry, "shed.requests", "Requests refused because of overload"),
+                registerCounter(registry, "replayed.requests", "Retries answered with the first reply"),
+                registerCounter(registry, "sequencer.errors", "Inputs dropped after an unexpected exception"),
+                registerCounter(registry, "verified.decisions", "Decisions that this follower checked again"),
+                registerCounter(registry, "verification.mismatches", "Checked decisions with another result"),
+                registerCounter(registry, "leader.changes", "New leaders that this replica has seen"),
+                registerCounter(registry, "log.time.jumps", "Takeovers that expired all permits and readings"),
+                registerCounter(registry, "telemetry.problems", "Gateway batches with input that was dropped"));
+    }
+
+    private static Timer registerTimer(MeterRegistry registry, String name, String description) {
+        Duration[] buckets = LongStream.of(50, 200, 1_000, 2_500, 10_000, 25_000, 100_000, 250_000)
+                .mapToObj(microseconds -> Duration.of(microseconds, ChronoUnit.MICROS))
+                .toArray(Duration[]::new);
+        return Timer.builder("interlock." + name)
+                .description(description)
+                .serviceLevelObjectives(buckets)
+                .register(registry);
+    }
+
+    private static Counter registerCounter(MeterRegistry registry, String name, String description) {
+        return Counter.builder("interlock." + name).description(description).register(registry);
+    }
+}

@@ -1,0 +1,195 @@
+package io.interlock.replica.monitoring;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.interlock.core.api.Event;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.state.Effects;
+import io.interlock.core.state.InterlockState;
+import io.interlock.replica.CommitListener;
+import io.interlock.replica.ReplicaEnvironment;
+import io.interlock.replica.ReplicaStatus;
+import io.interlock.replica.clock.LogTimeBounds;
+import io.interlock.replica.commit.CommittedState;
+import io.interlock.replication.ReplicationStatus;
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes a summary of the committed state from the state thread, so that any thread can read the status. */
+public final class StatusTracker implements CommitListener {
+    /** A leader logs an entry at least every 500 ms, so an older state means a lost quorum or a lagging replica. */
+    private static final long MAX_STATE_AGE_MS = 1_000;
+
+    private final ReplicaEnvironment environment;
+    private final CommittedState committed;
+    private final LogTimeBounds bounds;
+    private final ReplicaMetrics metrics;
+
+    private volatile StateSummary stateSummary = new StateSummary(0, 0, 0, null);
+    private volatile FieldSummary fieldSummary = new FieldSummary(0, 0, 0, 0);
+    private boolean hasFieldChanged;
+
+    /** The last entry was created no earlier than {@code createdNs} on the local clock. */
+    private record StateSummary(
+            long networkVersion,
+            long logTimeMs,
+            int permitCount,
+            @Nullable Long createdNs) {}
+
+    private record FieldSummary(int stationCount, int freshStationCount, long maxStationAgeMs, long inDoubtCount) {}
+
+    public StatusTracker(
+            ReplicaEnvironment environment, CommittedState committed, LogTimeBounds bounds, ReplicaMetrics metrics) {
+        this.environment = environment;
+        this.committed = committed;
+        this.bounds = bounds;
+        this.metrics = metrics;
+        registerGauges();
+    }
+
+    @Override
+    public void onCommit(long networkVersion, Effects effects) {
+        hasFieldChanged |= effects.modelChanged();
+        for (Event event : effects.events()) {
+            hasFieldChanged |= event.resource() instanceof StationLink;
+        }
+    }
+
+    @Override
+    public void onSnapshotInstalled(long networkVersion) {
+        hasFieldChanged = true;
+        publishStateSummary();
+    }
+
+    /** Call on the state thread after entries were applied, or a bound on log time was learned. */
+    public void publishStateSummary() {
+        if (hasFieldChanged) {
+            publishFieldSummary();
+        }
+        InterlockState state = committed.getState();
+        long nowNs = environment.stateLoop().getMonotonicTimeNs();
+        OptionalLong logTimeMs = bounds.getUpperBoundMs(state.getTerm(), nowNs);
+        Long createdNs = stateSummary.createdNs();
+        // Terms restart with each incarnation, so a restored state may carry the number of an unrelated term.
+        if (logTimeMs.isPresent()
+                && state.getIncarnation() == environment.log().getStatus().incarnation()) {
+            createdNs = nowNs - MILLISECONDS.toNanos(Math.max(0, logTimeMs.getAsLong() - state.getLogTimeMs()));
+        }
+        stateSummary = new StateSummary(
+                state.getVersion(), state.getLogTimeMs(), state.getOutstandingPermitCount(), createdNs);
+    }
+
+    /** Call on the state thread. The cost is linear in stations and outstanding permits. */
+    public void publishFieldSummary() {
+        InterlockState state = committed.getState();
+        hasFieldChanged = false;
+        if (state.isBootstrapped()) {
+            List<StationLink> links = state.getStationLinks();
+            fieldSummary = new FieldSummary(
+                    links.size(),
+                    (int) links.stream()
+                            .filter(link -> link.status() == StationLink.Status.FRESH)
+                            .count(),
+                    links.stream()
+                            .mapToLong(link -> Objects.requireNonNullElse(link.ageMs(), 0L))
+                            .max()
+                            .orElse(0),
+                    state.getUnresolvedCommands().stream()
+                            .map(command -> state.findOutstandingPermit(command.permitId()))
+                            .filter(permit -> permit != null && permit.state() == PermitState.IN_DOUBT)
+                            .count());
+        }
+    }
+
+    /** Returns whether the committed state is provably recent. Thread-safe. */
+    public boolean hasRecentState() {
+        return isRecent(getAgeMs(stateSummary));
+    }
+
+    /** Returns the current status. Thread-safe. */
+    public ReplicaStatus getStatus() {
+        ReplicationStatus replication = environment.log().getStatus();
+        StateSummary state = stateSummary;
+        FieldSummary field = fieldSummary;
+        Long ageMs = getAgeMs(state);
+        boolean hasQuorum = isRecent(ageMs);
+        String detail = replication.isReady() && !hasQuorum
+                ? "no entry of the last " + MAX_STATE_AGE_MS + " ms has been applied"
+                : replication.detail();
+        return new ReplicaStatus(
+                replication.replicaId(),
+                replication.role(),
+                replication.leaderId(),
+                replication.term(),
+                replication.incarnation(),
+                replication.isReady() && hasQuorum,
+                hasQuorum,
+                detail,
+                ageMs,
+                state.networkVersion(),
+                state.logTimeMs(),
+                field.stationCount(),
+                hasQuorum ? field.freshStationCount() : 0,
+                state.permitCount(),
+                (long) metrics.verificationMismatches().count(),
+                replication.members());
+    }
+
+    private static boolean isRecent(@Nullable Long ageMs) {
+        return ageMs != null && ageMs <= MAX_STATE_AGE_MS;
+    }
+
+    private @Nullable Long getAgeMs(StateSummary state) {
+        return state.createdNs() == null
+                ? null
+                : NANOSECONDS.toMillis(environment.stateLoop().getMonotonicTimeNs() - state.createdNs());
+    }
+
+    private void registerGauges() {
+        registerGauge(
+                "replica.ready", "1 if this replica is ready", () -> getStatus().ready() ? 1 : 0);
+        registerGauge(
+                "replica.leader",
+                "1 if this replica leads",
+                () -> getStatus().role() == ReplicationStatus.Role.LEADER ? 1 : 0);
+        registerGauge("network.version", "Version of the committed state", () -> stateSummary.networkVersion());
+        registerGauge(
+                "replication.lag.seconds",
+                "Upper bound on the age of the last applied entry",
+                () -> getAgeMs(stateSummary) instanceof Long ageMs ? ageMs / 1e3 : Double.NaN);
+        registerGauge(
+                "replication.lag.entries",
+                "On the leader, committed entries that the slowest member lacks",
+                () -> getStatus().members().stream()
+                        .mapToLong(ReplicationStatus.Member::lagEntries)
+                        .max()
+                        .orElse(0));
+        registerGauge("stations", "Stations in the model", () -> fieldSummary.stationCount());
+        registerGauge(
+                "stations.fresh",
+                "Stations whose readings count",
+                () -> getStatus().freshStationCount());
+        registerGauge(
+                "station.age.max.seconds",
+                "Greatest age of a station's readings",
+                () -> fieldSummary.maxStationAgeMs() / 1e3);
+        registerGauge(
+                "permits.outstanding", "Issued, dispatched and in-doubt permits", () -> stateSummary.permitCount());
+        registerGauge(
+                "permits.in.doubt", "Dispatched commands without a result in time", () -> fieldSummary.inDoubtCount());
+        registerGauge(
+                "archive.backlog.bytes",
+                "Committed entries not yet archived",
+                committed.getArchiveWriter()::getBacklogBytes);
+    }
+
+    private void registerGauge(String name, String description, Supplier<Number> value) {
+        Gauge.builder("interlock." + name, value).description(description).register(environment.meterRegistry());
+    }
+}

@@ -1,0 +1,37 @@
+package io.interlock.replica.peer;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.api.Submission;
+
+/** Work that only the leader can do. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = LeaderOperation.Decide.class, name = "decide"),
+    @JsonSubTypes.Type(value = LeaderOperation.AddMember.class, name = "addMember"),
+    @JsonSubTypes.Type(value = LeaderOperation.RemoveMember.class, name = "removeMember"),
+    @JsonSubTypes.Type(value = LeaderOperation.TransferLeadership.class, name = "transferLeadership")
+})
+public sealed interface LeaderOperation {
+    /** Returns whether a second leader may run the operation when the first may have run it already. */
+    default boolean isIdempotent() {
+        return switch (this) {
+            case Decide decide -> decide.submission().request().requestId() != null;
+            case AddMember add -> true;
+            case RemoveMember remove -> false;
+            case TransferLeadership transfer -> true;
+        };
+    }
+
+    /** Decides and logs a request. */
+    record Decide(Submission submission) implements LeaderOperation {}
+
+    /** Adds a member, or changes its address. */
+    record AddMember(String replicaId, String address) implements LeaderOperation {}
+
+    /** Removes a member. */
+    record RemoveMember(String replicaId) implements LeaderOperation {}
+
+    /** Ends the leadership of {@code term}. The leader of a later term only confirms. */
+    record TransferLeadership(long term) implements LeaderOperation {}
+}

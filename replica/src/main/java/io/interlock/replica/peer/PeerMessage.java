@@ -1,0 +1,40 @@
+package io.interlock.replica.peer;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** A message from one replica to another. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = PeerMessage.OperationRequest.class, name = "operationRequest"),
+    @JsonSubTypes.Type(value = PeerMessage.OperationResponse.class, name = "operationResponse"),
+    @JsonSubTypes.Type(value = PeerMessage.ClockRequest.class, name = "clockRequest"),
+    @JsonSubTypes.Type(value = PeerMessage.ClockResponse.class, name = "clockResponse"),
+    @JsonSubTypes.Type(value = PeerMessage.ArchiveRequest.class, name = "archiveRequest"),
+    @JsonSubTypes.Type(value = PeerMessage.ArchiveResponse.class, name = "archiveResponse")
+})
+public sealed interface PeerMessage {
+    /**
+     * Asks the leader of {@code term} to run {@code operation}. Any other receiver drops it.
+     *
+     * @param deadlineLogTimeMs the log time after which the operation must not start, however long it was in transit
+     */
+    record OperationRequest(long callId, long term, long deadlineLogTimeMs, LeaderOperation operation)
+            implements PeerMessage {}
+
+    /** Answers an {@link OperationRequest}. */
+    record OperationResponse(long callId, OperationResult result) implements PeerMessage {}
+
+    /** Asks the leader for its log time. {@code sentNs} is on the clock of the process that drew {@code processId}. */
+    record ClockRequest(long processId, long sentNs) implements PeerMessage {}
+
+    /** Reports the log time of {@code term} at an instant after {@code request} arrived. */
+    record ClockResponse(ClockRequest request, long term, long logTimeMs) implements PeerMessage {}
+
+    /** Asks for the archive entries that follow {@code afterVersion}. */
+    record ArchiveRequest(long afterVersion) implements PeerMessage {}
+
+    /** Carries the first encoded archive entries after {@code afterVersion}. */
+    record ArchiveResponse(long afterVersion, List<byte[]> entries) implements PeerMessage {}
+}

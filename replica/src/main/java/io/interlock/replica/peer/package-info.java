@@ -1,0 +1,2 @@
+/** The messages that replicas exchange beside the replicated log. */
+package io.interlock.replica.peer;

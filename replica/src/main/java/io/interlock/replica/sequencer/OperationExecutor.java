@@ -1,0 +1,116 @@
+package io.interlock.replica.sequencer;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.Acknowledgement;
+import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.Rejection;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Role;
+import io.interlock.core.api.Submission;
+import io.interlock.core.api.User;
+import io.interlock.replica.ReplicaContext;
+import io.interlock.replica.ServiceException;
+import io.interlock.replica.peer.LeaderOperation;
+import io.interlock.replica.peer.OperationResult;
+import io.interlock.replica.peer.PeerMessage.OperationRequest;
+import io.interlock.replication.ReplicatedLog;
+import io.interlock.replication.ReplicationException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs on the leader the operations that replicas route to it. */
+public final class OperationExecutor {
+    private static final int MAX_COMPILING_MODELS = 2;
+
+    private final ReplicaContext context;
+
+    /** The proposals that wait for a model to compile. A client's retries share one compilation. */
+    private final Map<EncodedModel, List<Consumer<@Nullable Rejection>>> waitersByModel = new HashMap<>();
+
+    public OperationExecutor(ReplicaContext context) {
+        this.context = context;
+    }
+
+    public void executeOperation(Sequencer sequencer, OperationRequest request, Consumer<OperationResult> callback) {
+        ReplicatedLog log = context.environment().log();
+        switch (request.operation()) {
+            case LeaderOperation.Decide(Submission submission) ->
+                prepareSubmission(submission, rejection -> {
+                    if (rejection == null) {
+                        sequencer.submitRequest(submission, request.deadlineLogTimeMs(), callback);
+                    } else {
+                        callback.accept(new OperationResult.Rejected(rejection));
+                    }
+                });
+            case LeaderOperation.AddMember add -> reportResult(log.addMember(add.replicaId(), add.address()), callback);
+            case LeaderOperation.RemoveMember remove -> reportResult(log.removeMember(remove.replicaId()), callback);
+            case LeaderOperation.TransferLeadership transfer ->
+                reportResult(
+                        transfer.term() == request.term()
+                                ? log.transferLeadership()
+                                : CompletableFuture.completedFuture(null),
+                        callback);
+        }
+    }
+
+    /** Compiles an administrator's proposed model in the background, then calls {@code waiter} with any error. */
+    private void prepareSubmission(Submission submission, Consumer<@Nullable Rejection> waiter) {
+        if (!(submission.request() instanceof Request.ProposeModel proposal)
+                || !(context.committed().getState().findUser(submission.user()) instanceof User user
+                        && user.hasRole(Role.ADMINISTRATOR))) {
+            waiter.accept(null);
+            return;
+        }
+        EncodedModel model = proposal.model();
+        if (!waitersByModel.containsKey(model) && waitersByModel.size() >= MAX_COMPILING_MODELS) {
+            waiter.accept(
+                    new Rejection(Rejection.Kind.CONFLICT, MAX_COMPILING_MODELS + " other models are being validated"));
+            return;
+        }
+        List<Consumer<@Nullable Rejection>> waiters = waitersByModel.computeIfAbsent(model, key -> new ArrayList<>());
+        waiters.add(waiter);
+        if (waiters.size() == 1) {
+            context.environment().backgroundExecutor().execute(() -> {
+                Rejection rejection = compileModel(model);
+                context.getLoop().execute(() -> {
+                    waitersByModel.remove(model);
+                    waiters.forEach(each -> each.accept(rejection));
+                });
+            });
+        }
+    }
+
+    private @Nullable Rejection compileModel(EncodedModel model) {
+        try {
+            context.committed().getModels().prepareModel(model);
+            return null;
+        } catch (InvalidInputException e) {
+            return new Rejection(Rejection.Kind.INVALID, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void reportResult(CompletableFuture<Void> operation, Consumer<OperationResult> callback) {
+        var unused = operation.whenComplete((ignored, error) -> callback.accept(
+                error == null
+                        ? new OperationResult.Committed(new Acknowledgement(
+                                context.committed().getState().getVersion()))
+                        : convertError(error)));
+    }
+
+    private static OperationResult convertError(Throwable error) {
+        if (error instanceof CompletionException && error.getCause() != null) {
+            return convertError(error.getCause());
+        }
+        String message = String.valueOf(error.getMessage());
+        return error instanceof ReplicationException failure
+                        && failure.getKind() == ReplicationException.Kind.INVALID_REQUEST
+                ? new OperationResult.Rejected(new Rejection(Rejection.Kind.INVALID, message))
+                : new OperationResult.Failed(ServiceException.Kind.UNAVAILABLE, message);
+    }
+}

@@ -1,0 +1,210 @@
+package io.interlock.replica.sequencer;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Receipt;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Rejection;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.Submission;
+import io.interlock.core.state.Decider;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.telemetry.TelemetryBatch;
+import io.interlock.core.telemetry.TelemetryResult;
+import io.interlock.replica.ReplicaContext;
+import io.interlock.replica.ServiceException;
+import io.interlock.replica.admission.FairQueue;
+import io.interlock.replica.admission.RequestPriority;
+import io.interlock.replica.clock.LogClock;
+import io.interlock.replica.commit.EncodedEntry;
+import io.interlock.replica.peer.OperationResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The leader of one term. It decides each input on the speculative state at once, and releases the result only after
+ * the commit of everything that the result depends on.
+ */
+public final class Sequencer {
+    private static final int MAX_REQUESTS_PER_PASS = 32;
+
+    /** Holds what three replicas admit of one user. */
+    private static final int QUEUE_CAPACITY_FACTOR = 3;
+
+    private final ReplicaContext context;
+    private final LogClock clock;
+    private final AppendPipeline pipeline;
+    private final SpeculativeState speculative;
+    private final FairQueue<QueuedRequest> queue;
+
+    private boolean isPassScheduled;
+    private boolean isClosed;
+
+    private record QueuedRequest(Submission submission, long deadlineLogTimeMs, Consumer<OperationResult> callback) {}
+
+    /** Starts the term of {@code clock}. The committed state must include the whole log. */
+    public Sequencer(ReplicaContext context, LogClock clock, long incarnation) {
+        this.context = context;
+        this.clock = clock;
+        pipeline = new AppendPipeline(
+                context.getLoop(),
+                payload -> context.environment().log().append(clock.term(), payload),
+                context.metrics().commitDuration());
+        speculative = new SpeculativeState(context, clock, pipeline);
+        queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
+        speculative.startTerm(incarnation);
+        pipeline.appendOpenBatch();
+    }
+
+    public LogClock getClock() {
+        return clock;
+    }
+
+    /** Returns the speculative state, for reading only. Nothing derived from it may leave the replica uncommitted. */
+    public InterlockState getSpeculativeState() {
+        return speculative.getState();
+    }
+
+    /** Queues {@code submission}. If the term ends first, {@code callback} is never called. */
+    public void submitRequest(Submission submission, long deadlineLogTimeMs, Consumer<OperationResult> callback) {
+        if (isClosed) {
+            return;
+        }
+        boolean isUrgent = RequestPriority.isUrgent(
+                submission.request(), speculative.getState().getModel());
+        QueuedRequest evicted =
+                queue.add(submission.user(), isUrgent, new QueuedRequest(submission, deadlineLogTimeMs, callback));
+        if (evicted != null) {
+            shedRequest(evicted, "The leader's request queue is full");
+        }
+        schedulePass();
+    }
+
+    /** Decides {@code batch} at once, and calls {@code onCommit} when everything in it is committed. */
+    public TelemetryResult submitTelemetry(TelemetryBatch batch, Runnable onCommit) {
+        schedulePass();
+        Decider decider = speculative.advanceTime();
+        TelemetryResult result;
+        try {
+            result = decider.decideTelemetry(batch);
+        } catch (RuntimeException e) {
+            speculative.recoverFromError(e);
+            throw e;
+        }
+        pipeline.runAfterCommit(onCommit);
+        return result;
+    }
+
+    /** Logs the expiries that are due. */
+    public void advanceTime() {
+        speculative.advanceTime();
+        pipeline.appendOpenBatch();
+    }
+
+    /** Handles the commit of a payload of this term, whose entries {@code applier} applies to the committed state. */
+    public void commitBatch(byte[] payload, Consumer<List<EncodedEntry>> applier) {
+        pipeline.commitBatch(payload, applier);
+        speculative.getRecords().removeRecords(context.committed().getState().getVersion());
+        if (!queue.isEmpty()) {
+            schedulePass();
+        }
+    }
+
+    public void close() {
+        isClosed = true;
+    }
+
+    private void schedulePass() {
+        if (!isPassScheduled) {
+            isPassScheduled = true;
+            context.getLoop().execute(this::runPass);
+        }
+    }
+
+    private void runPass() {
+        isPassScheduled = false;
+        if (isClosed) {
+            return;
+        }
+        for (int count = 0; count < MAX_REQUESTS_PER_PASS && canDecideRequest(); count++) {
+            handleRequest(Objects.requireNonNull(queue.poll()));
+        }
+        pipeline.appendOpenBatch();
+        if (canDecideRequest()) {
+            schedulePass();
+        }
+    }
+
+    private boolean canDecideRequest() {
+        return !queue.isEmpty() && !pipeline.isFull();
+    }
+
+    private void handleRequest(QueuedRequest request) {
+        Submission submission = request.submission();
+        String requestId = submission.request().requestId();
+        Receipt original =
+                requestId == null ? null : speculative.getRecords().findReceipt(submission.user(), requestId);
+        if (original != null) {
+            replayReceipt(request, original);
+        } else if (speculative.readLogTimeMs() > request.deadlineLogTimeMs()) {
+            shedRequest(request, "The deadline of the request passed before the leader could decide it");
+        } else {
+            long startNs = context.getLoop().getMonotonicTimeNs();
+            decideRequest(request);
+            context.metrics()
+                    .decisionDuration()
+                    .record(Duration.ofNanos(context.getLoop().getMonotonicTimeNs() - startNs));
+        }
+    }
+
+    private void decideRequest(QueuedRequest request) {
+        Decider decider = speculative.advanceTime();
+        try {
+            replyAfterCommit(
+                    request, decider.decideRequest(request.submission()).reply());
+        } catch (RejectedException e) {
+            rejectRequest(request, e.getRejection());
+        } catch (RuntimeException e) {
+            speculative.recoverFromError(e);
+            request.callback()
+                    .accept(new OperationResult.Failed(
+                            ServiceException.Kind.UNAVAILABLE, "The leader failed to decide the request; see its log"));
+        }
+    }
+
+    private void replayReceipt(QueuedRequest request, Receipt original) {
+        if (original.submission().equals(request.submission())) {
+            context.metrics().replayedRequests().increment();
+            replyAfterCommit(
+                    request,
+                    original.reply() instanceof Decision decision ? decision.markReplayed() : original.reply());
+        } else {
+            String requestId = original.submission().request().requestId();
+            rejectRequest(
+                    request,
+                    new Rejection(
+                            Rejection.Kind.CONFLICT,
+                            "requestId '" + requestId + "' was already used for a different request"));
+        }
+    }
+
+    private void replyAfterCommit(QueuedRequest request, Resource reply) {
+        pipeline.runAfterCommit(() -> request.callback().accept(new OperationResult.Committed(reply)));
+    }
+
+    /** A rejection has no entry whose commit would prove that this replica still leads, so a read barrier does. */
+    private void rejectRequest(QueuedRequest request, Rejection rejection) {
+        pipeline.runAfterCommit(() -> context.readBarrier().runAfterBarrier(new CompletableFuture<>(), () -> {
+            if (!isClosed) {
+                request.callback().accept(new OperationResult.Rejected(rejection));
+            }
+        }));
+    }
+
+    private void shedRequest(QueuedRequest request, String message) {
+        context.metrics().shedRequests().increment();
+        request.callback().accept(new OperationResult.Failed(ServiceException.Kind.OVERLOADED, message));
+    }
+}

@@ -1,0 +1,78 @@
+package io.interlock.server.process;
+import io.interlock.transport.Addresses;
+import java.util.Collections;
+import java.time.Duration;
+import io.interlock.server.http.HttpSettings;
+import io.interlock.core.InvalidInputException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import io.interlock.replica.ReplicaSettings;
+import io.interlock.replication.ReplicationSettings;
+import java.util.TreeMap;
+
+/**
+ * The configuration file of {@code interlock replica}. A null setting has its default.
+ *
+ * @param id the id in this replica's certificate
+ * @param peers the {@code host:port} at which each replica, this one included, accepts other replicas
+ * @param gatewayAddress the {@code host:port} at which this replica accepts gateways
+ * @param peerListenAddress the address to bind for other replicas, if it differs from the one in {@code peers}
+ * @param leaderTimeoutMs how long a follower waits for a silent leader
+ * @param requestTimeoutMs the time after which an unanswered request gets status 503
+ * @param maxPendingRequestsPerUser the unanswered requests of one user beyond which more get status 429
+ * @param liveVoltagePercent the share of nominal voltage from which a sensor is live; equal on all replicas
+ * @param snapshotIntervalEntries the number of log entries between snapshots
+ * @param historyRetentionHours how long the telemetry that replays past decisions is kept
+ */
+public record ReplicaConfiguration(
+        String id, Path dataDirectory, Path tlsDirectory, Map<String, String> peers, String gatewayAddress, HttpSettings http,
+        @Nullable String peerListenAddress, @Nullable Integer leaderTimeoutMs, @Nullable Integer requestTimeoutMs,
+        @Nullable Integer maxPendingRequestsPerUser, @Nullable Double liveVoltagePercent, @Nullable Integer snapshotIntervalEntries,
+        @Nullable Integer historyRetentionHours) {
+    private static final int DEFAULT_HISTORY_RETENTION_HOURS = 72;
+
+    public ReplicaConfiguration {
+        peers = Collections.unmodifiableMap(new TreeMap<>(peers));
+        if (!peers.containsKey(id)) {
+            throw new InvalidInputException("peers has no address for this replica's id '" + id + "'");
+        }
+        peers.values().forEach(Addresses::parse);
+        Addresses.parse(gatewayAddress);
+        if (historyRetentionHours != null && historyRetentionHours < 1) {
+            throw new InvalidInputException("historyRetentionHours is " + historyRetentionHours + ", expected at least 1");
+        }
+    }
+
+    /** Returns a configuration with all defaults. */
+    public static ReplicaConfiguration of(String id, Path dataDirectory, Path tlsDirectory, Map<String, String> peers, String gatewayAddress, HttpSettings http) {
+        return new ReplicaConfiguration(id, dataDirectory, tlsDirectory, peers, gatewayAddress, http, null, null, null, null, null, null, null);
+    }
+
+    /** Returns the storage of the replicated log. */
+    public FileStorage createLogStorage() {
+        return new FileStorage(dataDirectory.resolve("log"));
+    }
+
+    Duration getHistoryRetention() {
+        return Duration.ofHours(Objects.requireNonNullElse(historyRetentionHours, DEFAULT_HISTORY_RETENTION_HOURS));
+    }
+
+    ReplicaSettings createReplicaSettings() {
+        return new ReplicaSettings(id, gatewayAddress,
+                Objects.requireNonNullElse(liveVoltagePercent, ReplicaSettings.DEFAULT_LIVE_VOLTAGE_PERCENT),
+                Objects.requireNonNullElse(requestTimeoutMs, ReplicaSettings.DEFAULT_REQUEST_TIMEOUT_MS),
+                Objects.requireNonNullElse(maxPendingRequestsPerUser, ReplicaSettings.DEFAULT_MAX_PENDING_REQUESTS_PER_USER));
+    }
+
+    ReplicationSettings createReplicationSettings() {
+        try {
+            return new ReplicationSettings(id, peerListenAddress == null ? Objects.requireNonNull(peers.get(id)) : peerListenAddress, peers,
+                    Objects.requireNonNullElse(leaderTimeoutMs, ReplicationSettings.DEFAULT_LEADER_TIMEOUT_MS),
+                    Objects.requireNonNullElse(snapshotIntervalEntries, ReplicationSettings.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES));
+        } catch (IllegalArgumentException e) {
+            throw new InvalidInputException(String.valueOf(e.getMessage()), e);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The replica process: its configuration file, its data directory, and the wiring of real threads and devices. */
+package io.interlock.server.process;
