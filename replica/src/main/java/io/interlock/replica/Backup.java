@@ -1,7 +1,7 @@
 package io.interlock.replica;
+
 import io.interlock.archive.Archive;
 import io.interlock.archive.BackupFile;
-
 import java.io.IOException;
 import java.io.OutputStream;
 

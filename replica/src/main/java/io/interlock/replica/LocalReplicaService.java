@@ -1,8 +1,8 @@
 package io.interlock.replica;
-import io.interlock.archive.Archive;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.interlock.archive.Archive;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Request;

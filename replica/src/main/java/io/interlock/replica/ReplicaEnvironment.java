@@ -1,7 +1,7 @@
 package io.interlock.replica;
+
 import io.interlock.archive.Archive;
 import io.interlock.archive.History;
-
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Network;

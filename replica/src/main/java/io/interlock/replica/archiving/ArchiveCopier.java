@@ -1,8 +1,8 @@
 package io.interlock.replica.archiving;
-import io.interlock.archive.Archive;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.interlock.archive.Archive;
 import io.interlock.replica.peer.PeerChannel;
 import io.interlock.replica.peer.PeerMessage.ArchiveRequest;
 import io.interlock.replica.peer.PeerMessage.ArchiveResponse;

@@ -1,8 +1,8 @@
 package io.interlock.replica.archiving;
+
 import io.interlock.archive.Archive;
 import io.interlock.archive.ArchiveEntry;
 import io.interlock.archive.History;
-
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Receipt;

@@ -1,7 +1,7 @@
 package io.interlock.replica.commit;
+
 import io.interlock.archive.ArchiveEntry;
 import io.interlock.archive.History;
-
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;

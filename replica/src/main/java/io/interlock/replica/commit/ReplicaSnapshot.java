@@ -1,7 +1,7 @@
 package io.interlock.replica.commit;
+
 import io.interlock.archive.Archive;
 import io.interlock.archive.store.MemoryStore;
-
 import io.interlock.core.state.Decider;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;

@@ -1,8 +1,8 @@
 package io.interlock.replica.reads;
-import io.interlock.archive.Archive;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.interlock.archive.Archive;
 import io.interlock.core.state.InterlockState;
 import io.interlock.replica.Backup;
 import io.interlock.replica.ReplicaContext;

@@ -1,16 +1,17 @@
 package io.interlock.server.process;
-import io.interlock.transport.Addresses;
-import java.util.Collections;
-import java.time.Duration;
-import io.interlock.server.http.HttpSettings;
+
 import io.interlock.core.InvalidInputException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
 import io.interlock.replica.ReplicaSettings;
 import io.interlock.replication.ReplicationSettings;
+import io.interlock.server.http.HttpSettings;
+import io.interlock.transport.Addresses;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration file of {@code interlock replica}. A null setting has its default.
@@ -27,9 +28,18 @@ import java.util.TreeMap;
  * @param historyRetentionHours how long the telemetry that replays past decisions is kept
  */
 public record ReplicaConfiguration(
-        String id, Path dataDirectory, Path tlsDirectory, Map<String, String> peers, String gatewayAddress, HttpSettings http,
-        @Nullable String peerListenAddress, @Nullable Integer leaderTimeoutMs, @Nullable Integer requestTimeoutMs,
-        @Nullable Integer maxPendingRequestsPerUser, @Nullable Double liveVoltagePercent, @Nullable Integer snapshotIntervalEntries,
+        String id,
+        Path dataDirectory,
+        Path tlsDirectory,
+        Map<String, String> peers,
+        String gatewayAddress,
+        HttpSettings http,
+        @Nullable String peerListenAddress,
+        @Nullable Integer leaderTimeoutMs,
+        @Nullable Integer requestTimeoutMs,
+        @Nullable Integer maxPendingRequestsPerUser,
+        @Nullable Double liveVoltagePercent,
+        @Nullable Integer snapshotIntervalEntries,
         @Nullable Integer historyRetentionHours) {
     private static final int DEFAULT_HISTORY_RETENTION_HOURS = 72;
 
@@ -41,13 +51,21 @@ public record ReplicaConfiguration(
         peers.values().forEach(Addresses::parse);
         Addresses.parse(gatewayAddress);
         if (historyRetentionHours != null && historyRetentionHours < 1) {
-            throw new InvalidInputException("historyRetentionHours is " + historyRetentionHours + ", expected at least 1");
+            throw new InvalidInputException(
+                    "historyRetentionHours is " + historyRetentionHours + ", expected at least 1");
         }
     }
 
     /** Returns a configuration with all defaults. */
-    public static ReplicaConfiguration of(String id, Path dataDirectory, Path tlsDirectory, Map<String, String> peers, String gatewayAddress, HttpSettings http) {
-        return new ReplicaConfiguration(id, dataDirectory, tlsDirectory, peers, gatewayAddress, http, null, null, null, null, null, null, null);
+    public static ReplicaConfiguration of(
+            String id,
+            Path dataDirectory,
+            Path tlsDirectory,
+            Map<String, String> peers,
+            String gatewayAddress,
+            HttpSettings http) {
+        return new ReplicaConfiguration(
+                id, dataDirectory, tlsDirectory, peers, gatewayAddress, http, null, null, null, null, null, null, null);
     }
 
     /** Returns the storage of the replicated log. */
@@ -60,17 +78,24 @@ public record ReplicaConfiguration(
     }
 
     ReplicaSettings createReplicaSettings() {
-        return new ReplicaSettings(id, gatewayAddress,
+        return new ReplicaSettings(
+                id,
+                gatewayAddress,
                 Objects.requireNonNullElse(liveVoltagePercent, ReplicaSettings.DEFAULT_LIVE_VOLTAGE_PERCENT),
                 Objects.requireNonNullElse(requestTimeoutMs, ReplicaSettings.DEFAULT_REQUEST_TIMEOUT_MS),
-                Objects.requireNonNullElse(maxPendingRequestsPerUser, ReplicaSettings.DEFAULT_MAX_PENDING_REQUESTS_PER_USER));
+                Objects.requireNonNullElse(
+                        maxPendingRequestsPerUser, ReplicaSettings.DEFAULT_MAX_PENDING_REQUESTS_PER_USER));
     }
 
     ReplicationSettings createReplicationSettings() {
         try {
-            return new ReplicationSettings(id, peerListenAddress == null ? Objects.requireNonNull(peers.get(id)) : peerListenAddress, peers,
+            return new ReplicationSettings(
+                    id,
+                    peerListenAddress == null ? Objects.requireNonNull(peers.get(id)) : peerListenAddress,
+                    peers,
                     Objects.requireNonNullElse(leaderTimeoutMs, ReplicationSettings.DEFAULT_LEADER_TIMEOUT_MS),
-                    Objects.requireNonNullElse(snapshotIntervalEntries, ReplicationSettings.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES));
+                    Objects.requireNonNullElse(
+                            snapshotIntervalEntries, ReplicationSettings.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES));
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException(String.valueOf(e.getMessage()), e);
         }
