@@ -72,7 +72,8 @@ final class LocalReplicaService implements ReplicaService {
     @Override
     public CompletableFuture<Resource> submitRequest(Submission submission) {
         Request request = submission.request();
-        boolean isUrgent = model instanceof GridModel currentModel && RequestPriority.isUrgent(request, currentModel);
+        GridModel currentModel = model;
+        boolean isUrgent = currentModel != null && RequestPriority.isUrgent(request, currentModel);
         long timeoutMs = request instanceof Request.ProposeModel
                 ? ADMINISTRATION_TIMEOUT_MS
                 : context.settings().requestTimeoutMs();

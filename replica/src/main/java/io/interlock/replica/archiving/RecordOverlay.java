@@ -35,7 +35,9 @@ public final class RecordOverlay implements RecordLookup {
 
     public void addRecords(long networkVersion, Effects effects) {
         Receipt receipt = effects.receipt();
-        if (receipt != null && receipt.submission().request().requestId() instanceof String requestId) {
+        String requestId =
+                receipt == null ? null : receipt.submission().request().requestId();
+        if (receipt != null && requestId != null) {
             addRecord(networkVersion, new ReceiptKey(receipt.submission().user(), requestId), receipt);
         }
         for (Event event : effects.events()) {

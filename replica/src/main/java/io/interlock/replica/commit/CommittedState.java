@@ -75,7 +75,8 @@ public final class CommittedState {
         }
         archiveWriter.enqueueEntry(History.Item.ofEntry(version, encoded.bytes()), archiveEntry);
         unwrittenRecords.removeRecords(archiveWriter.getWrittenVersion());
-        if (effects.proposedModel() instanceof EncodedModel model) {
+        EncodedModel model = effects.proposedModel();
+        if (model != null) {
             environment.backgroundExecutor().execute(() -> models.prepareModel(model));
         }
         listeners.forEach(listener -> listener.onCommit(version, effects));

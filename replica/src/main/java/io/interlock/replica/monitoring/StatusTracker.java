@@ -17,6 +17,7 @@ import io.interlock.replication.ReplicationStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +163,9 @@ public final class StatusTracker implements CommitListener {
         registerGauge(
                 "replication.lag.seconds",
                 "Upper bound on the age of the last applied entry",
-                () -> getAgeMs(stateSummary) instanceof Long ageMs ? ageMs / 1e3 : Double.NaN);
+                () -> Optional.ofNullable(getAgeMs(stateSummary))
+                        .map(ageMs -> ageMs / 1e3)
+                        .orElse(Double.NaN));
         registerGauge(
                 "replication.lag.entries",
                 "On the leader, committed entries that the slowest member lacks",

@@ -1,0 +1,162 @@
+package io.interlock.server.process;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.archive.Archive;
+import io.interlock.archive.History;
+import io.interlock.archive.store.RocksDbStore;
+import io.interlock.replica.Replica;
+import io.interlock.replica.ReplicaEnvironment;
+import io.interlock.replica.ReplicaSettings;
+import io.interlock.replication.ReplicatedLog;
+import io.interlock.replication.ReplicatedLogs;
+import io.interlock.replication.ReplicationEnvironment;
+import io.interlock.replication.ReplicationSettings;
+import io.interlock.transport.EventLoop;
+import io.interlock.transport.Identity;
+import io.interlock.transport.NettyEventLoop;
+import io.interlock.transport.NettyNetwork;
+import io.interlock.transport.Network;
+import io.interlock.transport.TlsFiles;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a replica and its HTTP API on real threads, sockets and disks. */
+public final class ReplicaProcess implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaProcess.class);
+    private static final long SHUTDOWN_STEP_TIMEOUT_SECONDS = 2;
+
+    /** Archiving, a snapshot and two model compilations can run at once. */
+    private static final int BACKGROUND_THREAD_COUNT = 4;
+
+    private static final int QUERY_THREAD_COUNT = 6;
+
+    private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
+    private final CompletableFuture<String> fatalError = new CompletableFuture<>();
+
+    private ReplicaProcess() {}
+
+    /** Returns once the HTTP and gateway ports are bound. The replica becomes ready later. */
+    public static ReplicaProcess start(ReplicaConfiguration configuration) {
+        ReplicaProcess process = new ReplicaProcess();
+        try {
+            process.startServices(configuration);
+            return process;
+        } catch (RuntimeException e) {
+            process.close();
+            throw e;
+        }
+    }
+
+    /** Blocks until the replica has stopped because of an error, and returns its description. */
+    public String awaitFatalError() {
+        return fatalError.join();
+    }
+
+    /** Transfers the leadership, if this replica has it, and then releases the resources in reverse order. */
+    @Override
+    public synchronized void close() {
+        while (!resources.isEmpty()) {
+            try {
+                resources.removeLast().close();
+            } catch (Exception e) {
+                LOGGER.warn("A shutdown step failed: {}", e.toString());
+            }
+        }
+    }
+
+    private void startServices(ReplicaConfiguration configuration) {
+        ReplicaSettings settings = configuration.createReplicaSettings();
+        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        ReplicaEnvironment environment = createEnvironment(configuration, registry);
+        new JvmMemoryMetrics().bindTo(registry);
+        new DiskSpaceMetrics(configuration.dataDirectory().toFile()).bindTo(registry);
+        Replica replica = Replica.start(settings, environment);
+        addAsynchronousShutdown(replica::stop);
+        addAsynchronousShutdown(() -> CompletableFuture.completedFuture(environment.log())
+                .thenComposeAsync(ReplicatedLog::transferLeadership, environment.stateLoop()));
+        LOGGER.info(
+                "Replica {} started with its HTTP API at {}",
+                configuration.id(),
+                configuration.http().address());
+    }
+
+    private ReplicaEnvironment createEnvironment(ReplicaConfiguration configuration, MeterRegistry registry) {
+        ReplicationSettings replicationSettings = configuration.createReplicationSettings();
+        Identity identity = new Identity(Identity.Role.REPLICA, configuration.id());
+        Network network = NettyNetwork.createWithTls(TlsFiles.locate(configuration.tlsDirectory(), identity));
+        Path dataDirectory = configuration.dataDirectory();
+        Archive archive = new Archive(addResource(RocksDbStore.open(dataDirectory.resolve(Archive.DIRECTORY_NAME))));
+        History history = new History(
+                addResource(RocksDbStore.open(dataDirectory.resolve(History.DIRECTORY_NAME))),
+                configuration.getHistoryRetention());
+        Executor logExecutor = createExecutor("log-writer", 1);
+        Executor snapshotExecutor = createExecutor("log-snapshot", 2);
+        Executor backgroundExecutor = createExecutor("background", BACKGROUND_THREAD_COUNT);
+        Executor queryExecutor = createExecutor("query", QUERY_THREAD_COUNT);
+        EventLoop consensusLoop = addResource(new NettyEventLoop("consensus"));
+        EventLoop stateLoop = addResource(new NettyEventLoop("state"));
+        ReplicatedLog log = ReplicatedLogs.create(
+                replicationSettings,
+                new ReplicationEnvironment(
+                        consensusLoop,
+                        stateLoop,
+                        logExecutor,
+                        snapshotExecutor,
+                        network,
+                        configuration.createLogStorage(),
+                        new SecureRandom()));
+        return new ReplicaEnvironment(
+                stateLoop,
+                backgroundExecutor,
+                queryExecutor,
+                network,
+                log,
+                archive,
+                history,
+                InstantSource.system(),
+                new SecureRandom(),
+                registry,
+                this::reportFatalError);
+    }
+
+    private void reportFatalError(String message, Throwable cause) {
+        LOGGER.error("The replica has stopped: {}", message, cause);
+        fatalError.complete(message);
+    }
+
+    /** The queue has no limit of its own, because each user of an executor bounds its pending tasks. */
+    private Executor createExecutor(String threadName, int threadCount) {
+        ExecutorService executor = Executors.newFixedThreadPool(
+                threadCount,
+                Thread.ofPlatform().daemon().name(threadName + "-", 1).factory());
+        resources.add(() -> {
+            executor.shutdown();
+            executor.awaitTermination(SHUTDOWN_STEP_TIMEOUT_SECONDS, SECONDS);
+        });
+        return executor;
+    }
+
+    private void addAsynchronousShutdown(Supplier<CompletableFuture<Void>> step) {
+        resources.add(() -> step.get().get(SHUTDOWN_STEP_TIMEOUT_SECONDS, SECONDS));
+    }
+
+    private <T extends AutoCloseable> T addResource(T resource) {
+        resources.add(resource);
+        return resource;
+    }
+}
