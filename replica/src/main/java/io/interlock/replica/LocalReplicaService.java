@@ -11,22 +11,18 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.UserDirectory;
 import io.interlock.replica.admission.AdmissionLimiter;
 import io.interlock.replica.admission.RequestPriority;
 import io.interlock.replica.monitoring.StatusTracker;
 import io.interlock.replica.peer.LeaderOperation;
 import io.interlock.replica.reads.QueryRunner;
-import io.interlock.replica.reads.UserCache;
 import io.interlock.replica.routing.OperationRouter;
-import io.interlock.transport.Cancellable;
 import io.micrometer.core.instrument.Gauge;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Admits calls from any thread and hands them to the state loop. */
 final class LocalReplicaService implements ReplicaService {
@@ -41,9 +37,6 @@ final class LocalReplicaService implements ReplicaService {
     private final StatusTracker statusTracker;
     private final AdmissionLimiter limiter;
     private final QueryRunner queries;
-    private final UserCache usersByTokenHash;
-    private final UserCache usersByName;
-    private volatile @Nullable GridModel model;
 
     LocalReplicaService(ReplicaContext context, OperationRouter router, StatusTracker statusTracker) {
         this.context = context;
@@ -51,9 +44,6 @@ final class LocalReplicaService implements ReplicaService {
         this.statusTracker = statusTracker;
         limiter = new AdmissionLimiter(context.settings().maxPendingRequestsPerUser());
         queries = new QueryRunner(context, statusTracker);
-        usersByTokenHash = new UserCache(context, queries, InterlockState::findUserByTokenHash);
-        usersByName = new UserCache(context, queries, InterlockState::findUser);
-        List.of(usersByTokenHash, usersByName, new ModelPublisher()).forEach(context.committed()::addListener);
         Gauge.builder("interlock.pending.requests", limiter::getPendingCount)
                 .description("Requests that this replica has admitted and not answered")
                 .register(context.environment().meterRegistry());
@@ -61,19 +51,20 @@ final class LocalReplicaService implements ReplicaService {
 
     @Override
     public CompletableFuture<Optional<User>> authenticateToken(String token) {
-        return usersByTokenHash.findUser(Tokens.hashToken(token));
+        String tokenHash = Tokens.hashToken(token);
+        return findEnabledUser(users -> Optional.ofNullable(users.findUserByTokenHash(tokenHash)));
     }
 
     @Override
     public CompletableFuture<Optional<User>> findUser(String name) {
-        return usersByName.findUser(name);
+        return findEnabledUser(users -> Optional.ofNullable(users.findUser(name)));
     }
 
     @Override
     public CompletableFuture<Resource> submitRequest(Submission submission) {
         Request request = submission.request();
-        GridModel currentModel = model;
-        boolean isUrgent = currentModel != null && RequestPriority.isUrgent(request, currentModel);
+        GridModel model = context.committed().getPublishedModel();
+        boolean isUrgent = model != null && RequestPriority.isUrgent(request, model);
         long timeoutMs = request instanceof Request.ProposeModel
                 ? ADMINISTRATION_TIMEOUT_MS
                 : context.settings().requestTimeoutMs();
@@ -108,12 +99,6 @@ final class LocalReplicaService implements ReplicaService {
     @Override
     public ReplicaStatus getStatus() {
         return statusTracker.getStatus();
-    }
-
-    @Override
-    public Cancellable subscribeToCommits(CommitListener listener) {
-        context.getLoop().execute(() -> context.committed().addListener(listener));
-        return () -> context.getLoop().execute(() -> context.committed().removeListener(listener));
     }
 
     @Override
@@ -163,18 +148,13 @@ final class LocalReplicaService implements ReplicaService {
         return reply;
     }
 
-    private final class ModelPublisher implements CommitListener {
-        @Override
-        public void onCommit(long networkVersion, Effects effects) {
-            if (effects.modelChanged()) {
-                onSnapshotInstalled(networkVersion);
-            }
-        }
-
-        @Override
-        public void onSnapshotInstalled(long networkVersion) {
-            InterlockState state = context.committed().getState();
-            model = state.isBootstrapped() ? state.getModel() : null;
-        }
+    /** A user is reported as unknown only after a linearizable read, because it may have just been created. */
+    private CompletableFuture<Optional<User>> findEnabledUser(Function<UserDirectory, Optional<User>> lookup) {
+        Function<UserDirectory, Optional<User>> enabledLookup =
+                lookup.andThen(user -> user.filter(found -> !found.disabled()));
+        Optional<User> user = enabledLookup.apply(context.committed().getPublishedUsers());
+        return user.isPresent()
+                ? CompletableFuture.completedFuture(user)
+                : queries.queryState(Consistency.LINEARIZABLE, state -> enabledLookup.apply(state.getUserDirectory()));
     }
 }

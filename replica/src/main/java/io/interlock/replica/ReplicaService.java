@@ -8,7 +8,6 @@ import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.state.InterlockState;
-import io.interlock.transport.Cancellable;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -60,9 +59,6 @@ public interface ReplicaService {
     CompletableFuture<Optional<Permit>> findPermit(String permitId);
 
     ReplicaStatus getStatus();
-
-    /** Subscribes {@code listener}, whose first call is {@link CommitListener#onSnapshotInstalled}. */
-    Cancellable subscribeToCommits(CommitListener listener);
 
     /** Adds the replica that listens at {@code address}, or changes its address. The caller checks authorization. */
     CompletableFuture<Void> addMember(String replicaId, String address);

@@ -3,9 +3,11 @@ package io.interlock.replica.commit;
 import io.interlock.archive.ArchiveEntry;
 import io.interlock.archive.History;
 import io.interlock.core.api.EncodedModel;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
+import io.interlock.core.state.UserDirectory;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.CommitListener;
@@ -17,6 +19,7 @@ import io.interlock.replica.archiving.RecordOverlay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The state after all committed entries, with the archive that belongs to it. Used on the state thread. */
 public final class CommittedState {
@@ -28,6 +31,8 @@ public final class CommittedState {
 
     private InterlockState state = new InterlockState(models);
     private long archivedVersion;
+    private volatile UserDirectory publishedUsers = state.getUserDirectory();
+    private volatile @Nullable GridModel publishedModel;
 
     public CommittedState(ReplicaEnvironment environment) {
         this.environment = environment;
@@ -54,11 +59,16 @@ public final class CommittedState {
 
     public void addListener(CommitListener listener) {
         listeners.add(listener);
-        listener.onSnapshotInstalled(state.getVersion());
     }
 
-    public void removeListener(CommitListener listener) {
-        listeners.remove(listener);
+    /** Returns the committed users. Thread-safe. */
+    public UserDirectory getPublishedUsers() {
+        return publishedUsers;
+    }
+
+    /** Returns the active model, or null before the first snapshot is installed. Thread-safe. */
+    public @Nullable GridModel getPublishedModel() {
+        return publishedModel;
     }
 
     /** Applies an entry that was committed with the term {@code appendTerm}. */
@@ -79,6 +89,7 @@ public final class CommittedState {
         if (model != null) {
             environment.backgroundExecutor().execute(() -> models.prepareModel(model));
         }
+        publishHandles();
         listeners.forEach(listener -> listener.onCommit(version, effects));
     }
 
@@ -106,6 +117,7 @@ public final class CommittedState {
                         restored -> {
                             state = restored;
                             archivedVersion = snapshot.archivedVersion();
+                            publishHandles();
                             listeners.forEach(listener -> listener.onSnapshotInstalled(restored.getVersion()));
                         },
                         environment.stateLoop());
@@ -117,6 +129,11 @@ public final class CommittedState {
         environment.history().addCheckpoint(restored.getVersion(), restored.getLogTimeMs(), snapshot.state());
         syncStores();
         return restored;
+    }
+
+    private void publishHandles() {
+        publishedUsers = state.getUserDirectory();
+        publishedModel = state.getModel();
     }
 
     private void syncStores() {

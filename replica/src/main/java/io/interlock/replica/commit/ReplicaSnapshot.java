@@ -1,7 +1,6 @@
 package io.interlock.replica.commit;
 
-import io.interlock.archive.Archive;
-import io.interlock.archive.store.MemoryStore;
+import io.interlock.core.state.ArchiveLookup;
 import io.interlock.core.state.Decider;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
@@ -24,7 +23,7 @@ public record ReplicaSnapshot(long archivedVersion, byte[] state) {
     /** Validates {@code bootstrap} and returns the snapshot from which every replica of the new cluster starts. */
     public static byte[] encodeInitialSnapshot(EntryContent.Bootstrap bootstrap, long wallTimeMs) {
         InterlockState state = new InterlockState(new ModelCache(ModelCodec::decodeModel));
-        Decider decider = new Decider(state, 0, new Archive(new MemoryStore()), (entry, effects) -> {});
+        Decider decider = new Decider(state, 0, ArchiveLookup.EMPTY, (entry, effects) -> {});
         decider.startTerm(0, wallTimeMs, true);
         decider.decideBootstrap(bootstrap);
         return BinaryCodec.encode(captureState(state, 0));

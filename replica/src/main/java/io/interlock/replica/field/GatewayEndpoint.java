@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class GatewayEndpoint implements CommitListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayEndpoint.class);
     private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(100);
+    private static final long RESEND_INTERVAL_NS = SECONDS.toNanos(3);
     private static final long PROBLEM_LOG_INTERVAL_NS = SECONDS.toNanos(10);
 
     /** Silence is counted in heartbeats and not in time, so that a pause of this process disconnects nobody. */
@@ -60,18 +61,15 @@ public final class GatewayEndpoint implements CommitListener {
                                 context.settings().gatewayAddress(),
                                 framing,
                                 () -> new GatewaySession(this, loop)),
-                loop.schedulePeriodically(HEARTBEAT_INTERVAL_NS, this::checkSessions));
+                loop.schedulePeriodically(HEARTBEAT_INTERVAL_NS, this::checkSessions),
+                loop.schedulePeriodically(
+                        RESEND_INTERVAL_NS, () -> sessionByGateway.values().forEach(this::resendCommands)));
     }
 
     /** Announces the leader. An entry of its term must be committed. */
     public void startLeading(Sequencer sequencer) {
         leadership = createLeadership(sequencer);
         sessionByGateway.values().forEach(this::initializeSession);
-        context.committed().getState().getStationLinks().stream()
-                .flatMap(link -> link.gateways().stream())
-                .filter(gatewayId -> !sessionByGateway.containsKey(gatewayId))
-                .distinct()
-                .forEach(this::logLinkLoss);
     }
 
     public void stopLeading() {
@@ -185,10 +183,14 @@ public final class GatewayEndpoint implements CommitListener {
         }
     }
 
-    /** An earlier leader or connection may have failed between the commit of a dispatch and its delivery. */
     private void initializeSession(GatewaySession session) {
+        sendHeartbeat(session);
+        resendCommands(session);
+    }
+
+    /** A command or its status may have been lost after the commit. A station answers a duplicate with the status. */
+    private void resendCommands(GatewaySession session) {
         if (leadership != null) {
-            sendHeartbeat(session);
             context.committed()
                     .getState()
                     .getUnresolvedCommands()

@@ -61,9 +61,10 @@ public final class OperationExecutor {
 
     /** Compiles an administrator's proposed model in the background, then calls {@code waiter} with any error. */
     private void prepareSubmission(Submission submission, Consumer<@Nullable Rejection> waiter) {
+        User user = context.committed().getState().findUser(submission.user());
         if (!(submission.request() instanceof Request.ProposeModel proposal)
-                || !(context.committed().getState().findUser(submission.user()) instanceof User user
-                        && user.hasRole(Role.ADMINISTRATOR))) {
+                || user == null
+                || !user.hasRole(Role.ADMINISTRATOR)) {
             waiter.accept(null);
             return;
         }
