@@ -3,6 +3,7 @@ package io.interlock.server.process;
 import io.interlock.core.InvalidInputException;
 import io.interlock.replica.ReplicaSettings;
 import io.interlock.replication.ReplicationSettings;
+import io.interlock.replication.storage.FileStorage;
 import io.interlock.server.http.HttpSettings;
 import io.interlock.transport.Addresses;
 import java.nio.file.Path;
