@@ -18,7 +18,7 @@ public final class SimulateCommand implements Subcommand {
     @Override
     public Integer call() throws InterruptedException {
         SimulatorConfiguration configuration = Json.read(configurationFile, SimulatorConfiguration.class);
-        SimulatorProcess process = SimulatorProcess.start(configuration, configurationFile.resolveSibling("."));
+        SimulatorProcess process = SimulatorProcess.start(configuration);
         Runtime.getRuntime().addShutdownHook(new Thread(process::close));
         Thread.currentThread().join();
         return 0;

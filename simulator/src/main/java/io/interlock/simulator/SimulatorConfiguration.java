@@ -3,6 +3,7 @@ package io.interlock.simulator;
 import io.interlock.core.InvalidInputException;
 import io.interlock.transport.Addresses;
 import io.interlock.transport.Identity;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param recordFile a JSON Lines file of this process, to which it appends true changes, probe echoes and commands
  */
 public record SimulatorConfiguration(
-        String tlsDirectory,
+        Path tlsDirectory,
         String gridAddress,
         @Nullable Grid grid,
         List<HostedStation> stations,
-        @Nullable String recordFile) {
+        @Nullable Path recordFile) {
     /** The identity of every simulator process on the link to the grid process. */
     public static final Identity IDENTITY = new Identity(Identity.Role.SIMULATOR, "simulator");
 
@@ -46,8 +47,8 @@ public record SimulatorConfiguration(
      * @param updateRate the initial total of updates per second, over all stations
      */
     public record Grid(
-            String modelFile,
-            String stateFile,
+            Path modelFile,
+            Path stateFile,
             String controlAddress,
             String controlToken,
             int updateRate,
@@ -72,5 +73,5 @@ public record SimulatorConfiguration(
     public record Gateway(String id, String address) {}
 
     /** The {@code host:port} of an IEC 104 station, and the CSV file with its addresses. */
-    public record Iec104(String listenAddress, String pointListFile) {}
+    public record Iec104(String listenAddress, Path pointListFile) {}
 }

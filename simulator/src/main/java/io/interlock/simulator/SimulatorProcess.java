@@ -42,21 +42,18 @@ public final class SimulatorProcess implements AutoCloseable {
     private static final long RECORD_FLUSH_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final SimulatorConfiguration configuration;
-    private final Path baseDirectory;
     private final Deque<Runnable> closeActions = new ArrayDeque<>();
     private Consumer<FieldEvent> eventListener = event -> {};
 
-    private SimulatorProcess(SimulatorConfiguration configuration, Path baseDirectory) {
+    private SimulatorProcess(SimulatorConfiguration configuration) {
         this.configuration = configuration;
-        this.baseDirectory = baseDirectory;
     }
 
-    /** Starts the process. Relative paths in {@code configuration} are resolved against {@code baseDirectory}. */
-    public static SimulatorProcess start(SimulatorConfiguration configuration, Path baseDirectory) {
-        SimulatorProcess process = new SimulatorProcess(configuration, baseDirectory);
+    public static SimulatorProcess start(SimulatorConfiguration configuration) {
+        SimulatorProcess process = new SimulatorProcess(configuration);
         try {
             if (configuration.recordFile() != null) {
-                process.startRecording(baseDirectory.resolve(configuration.recordFile()));
+                process.startRecording(configuration.recordFile());
             }
             if (configuration.grid() != null) {
                 process.startGrid(configuration.grid());
@@ -85,8 +82,8 @@ public final class SimulatorProcess implements AutoCloseable {
 
     private void startGrid(SimulatorConfiguration.Grid grid) {
         Settings settings = new Settings(grid.updateRate(), null);
-        PointCatalog catalog = new PointCatalog(ModelFiles.read(baseDirectory.resolve(grid.modelFile())));
-        IntBuffer storedValues = StateFile.mapValues(baseDirectory.resolve(grid.stateFile()), catalog.getPointIds());
+        PointCatalog catalog = new PointCatalog(ModelFiles.read(grid.modelFile()));
+        IntBuffer storedValues = StateFile.mapValues(grid.stateFile(), catalog.getPointIds());
         SimulatorEnvironment environment = createEnvironment("grid");
         Field field =
                 callOnLoop(environment.loop(), () -> new Field(environment, catalog, storedValues, grid.manualField()));
@@ -134,7 +131,7 @@ public final class SimulatorProcess implements AutoCloseable {
     }
 
     private TlsFiles locateTlsFiles(Identity identity) {
-        return TlsFiles.locate(baseDirectory.resolve(configuration.tlsDirectory()), identity);
+        return TlsFiles.locate(configuration.tlsDirectory(), identity);
     }
 
     private static <T> T callOnLoop(EventLoop loop, Supplier<T> task) {

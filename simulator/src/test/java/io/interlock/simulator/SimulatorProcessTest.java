@@ -61,11 +61,17 @@ class SimulatorProcessTest {
         try (ServerSocket gridSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 ServerSocket controlSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             configuration = new SimulatorConfiguration(
-                    ".",
+                    directory,
                     "127.0.0.1:" + gridSocket.getLocalPort(),
-                    new Grid("model.json", "field.state", "127.0.0.1:" + controlSocket.getLocalPort(), token, 0, false),
+                    new Grid(
+                            directory.resolve("model.json"),
+                            directory.resolve("field.state"),
+                            "127.0.0.1:" + controlSocket.getLocalPort(),
+                            token,
+                            0,
+                            false),
                     List.of(new HostedStation("A", List.of(), null)),
-                    "record.jsonl");
+                    directory.resolve("record.jsonl"));
         }
         startProcess();
     }
@@ -123,7 +129,7 @@ class SimulatorProcessTest {
     }
 
     private void startProcess() throws IOException, InterruptedException {
-        process = SimulatorProcess.start(configuration, directory);
+        process = SimulatorProcess.start(configuration);
         while (send("PUT", "/stations/A", "{}").statusCode() == 503) {
             Thread.sleep(20);
         }

@@ -122,7 +122,8 @@ public final class ControlMessages {
      *
      * @param sentUpdateCount point updates that left a station, counted once however many links carried them
      */
-    public record Counters(long sentUpdateCount, long executedCommandCount, long accidentCount) {}
+    public record Counters(
+            long sentUpdateCount, long executedCommandCount, int operatingDeviceCount, long accidentCount) {}
 
     private static void checkRange(String field, @Nullable Number value, int maximum) {
         if (value != null && !(value.doubleValue() >= 0 && value.doubleValue() <= maximum)) {

@@ -66,6 +66,10 @@ final class Drives {
         return executedCommandCount;
     }
 
+    int getOperatingDeviceCount() {
+        return operationsByDevice.size();
+    }
+
     int getTravelTimePercent() {
         return travelTimePercent;
     }

@@ -186,6 +186,7 @@ public final class Field {
                 .thenApply(unused -> new Counters(
                         stations.getSentUpdateCount(),
                         drives.getExecutedCommandCount(),
+                        drives.getOperatingDeviceCount(),
                         getAccidents().count()));
     }
 

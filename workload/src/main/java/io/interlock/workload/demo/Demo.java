@@ -1,0 +1,180 @@
+package io.interlock.workload.demo;
+
+import static io.interlock.core.model.Action.CLOSE;
+import static io.interlock.core.model.Action.OPEN;
+import static io.interlock.workload.demo.ControlDesk.FIRST_OPERATOR;
+import static io.interlock.workload.demo.ControlDesk.SECOND_OPERATOR;
+import static io.interlock.workload.demo.ControlDesk.waitUntil;
+import static io.interlock.workload.demo.DemoFailedException.requireOutcome;
+
+import io.interlock.client.ApiException;
+import io.interlock.client.ClusterFile;
+import io.interlock.client.InterlockClient;
+import io.interlock.client.Session;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.protocol.simulator.ControlMessages.Settings;
+import io.interlock.protocol.simulator.ControlMessages.StationUpdate;
+import io.interlock.workload.SimulatorClient;
+import io.interlock.workload.demo.ControlDesk.Answer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** The script of the demo. It needs a generated grid in its normal state, and relies on that grid's L1 and TIE1. */
+public final class Demo {
+    private static final int FAST_TRAVEL_TIME_PERCENT = 15;
+    private static final String LAGGING_STATION = "S3";
+    private static final int LAG_MS = 3000;
+
+    private final SimulatorClient simulator;
+    private final Narrator narrator;
+    private final ControlDesk desk;
+    private final StormScene stormScene;
+    private final List<String> tieBreakers;
+
+    public Demo(ClusterFile cluster, InterlockClient client, SimulatorClient simulator, Narrator narrator) {
+        this.simulator = simulator;
+        this.narrator = narrator;
+        var model = simulator.getModel();
+        desk = new ControlDesk(cluster, client, model, narrator);
+        stormScene = new StormScene(cluster, client, simulator, narrator);
+        tieBreakers = model.lines().stream()
+                .filter(line -> line.id().equals("TIE1"))
+                .flatMap(line -> line.nodes().stream())
+                .map(node -> node + ".Q0")
+                .toList();
+    }
+
+    /** Runs every scene, and returns whether each outcome was the expected one. The leader is killed in the last. */
+    public boolean runScenes() throws InterruptedException {
+        try {
+            simulator.updateSettings(new Settings(null, FAST_TRAVEL_TIME_PERCENT));
+            showTappedLine();
+            showRacingTies();
+            showLaggingLink();
+            showOpeningException();
+            showOverride();
+            stormScene.showLeaderKill();
+            requireOutcome(simulator.getAccidents().count() == 0, "no accident in the field");
+        } catch (DemoFailedException | CompletionException error) {
+            narrator.printVerdict(false, "The demo failed: " + error.getMessage());
+            return false;
+        }
+        narrator.printVerdict(true, "Every outcome was as expected, and the field had no accident.");
+        return true;
+    }
+
+    private void showTappedLine() {
+        narrator.startScene("Earthing a tapped line");
+        narrator.printText("Line L1 joins %s, %s and %s. A crew needs it earthed, but it is live."
+                .formatted(desk.getStationName("S1"), desk.getStationName("S2"), desk.getStationName("S3")));
+        desk.expectRefusal(CLOSE, "S1.132.L1.Q8", ReasonCode.EARTH_ENERGIZED);
+        narrator.printText("The operator opens all three breakers, but only two of the three disconnectors.");
+        desk.operateDevices(OPEN, "S1.132.L1.Q0", "S2.132.L1.Q0", "S3.132.L1.Q0");
+        waitForCurrentReadings();
+        desk.operateDevices(OPEN, "S1.132.L1.Q9", "S2.132.L1.Q9");
+        narrator.printText("The line is dead, and the local bay looks safe. The danger is in another station.");
+        desk.expectRefusal(CLOSE, "S1.132.L1.Q8", ReasonCode.EARTH_NOT_ISOLATED);
+        narrator.printText("With the third end isolated, the same command is permitted.");
+        desk.operateDevices(OPEN, "S3.132.L1.Q9");
+        desk.operateDevices(CLOSE, "S1.132.L1.Q8");
+    }
+
+    private void showRacingTies() {
+        narrator.startScene("Two operators close two tie breakers at the same moment");
+        narrator.printText("Each close is safe alone. Together they would parallel two unsynchronized networks.");
+        CompletableFuture<Answer> first = desk.submitCommand(FIRST_OPERATOR, CLOSE, tieBreakers.getFirst(), null);
+        CompletableFuture<Answer> second = desk.submitCommand(SECOND_OPERATOR, CLOSE, tieBreakers.getLast(), null);
+        boolean isFirstPermitted = first.join().decision().outcome() == Outcome.PERMITTED;
+        Answer permitted = (isFirstPermitted ? first : second).join();
+        String permitId = desk.expectPermit(permitted);
+        desk.expectRefusal((isFirstPermitted ? second : first).join(), ReasonCode.UNSYNCHRONIZED_PARALLEL);
+        desk.getSession(permitted.decision().user()).cancelPermit(permitId).join();
+        narrator.printText("Neither breaker had moved yet: the first permit alone blocked the second command.");
+    }
+
+    private void showLaggingLink() {
+        narrator.startScene("A station link falls 3 s behind");
+        simulator.updateStation(LAGGING_STATION, new StationUpdate(null, LAG_MS));
+        narrator.printText(desk.getStationName(LAGGING_STATION)
+                + " still sends a steady stream, and it says that its end of L1 is open. But the readings are"
+                + " older than 2 s, so a second earth on L1 cannot rely on them.");
+        waitUntil(
+                () -> listLinks().stream()
+                        .anyMatch(link -> link.station().equals(LAGGING_STATION) && isOlderThan(link, LAG_MS)),
+                "the link to fall behind");
+        desk.expectRefusal(CLOSE, "S2.132.L1.Q8", ReasonCode.EARTH_NOT_ISOLATED);
+    }
+
+    private void showOpeningException() {
+        narrator.startScene("The one exception: opening a breaker");
+        narrator.printText(
+                "Nothing can be closed at the lagging station, but unknown readings never block an opening.");
+        desk.expectRefusal(CLOSE, "S3.132.L1.Q0", ReasonCode.POSITION_UNKNOWN);
+        String breaker = desk.findBreaker(LAGGING_STATION + ".132.T", List.of());
+        String permitId = desk.dispatchCommand(OPEN, breaker, null);
+        waitUntil(() -> !simulator.getDeviceState(breaker).closed(), breaker + " to open in the field");
+        narrator.printText(
+                "The breaker has opened in the field. The link recovers, and the second earth is permitted.");
+        simulator.updateStation(LAGGING_STATION, new StationUpdate(null, 0));
+        desk.waitUntilCompleted(permitId);
+        waitForCurrentReadings();
+        desk.operateDevices(CLOSE, "S2.132.L1.Q8");
+    }
+
+    private void showOverride() {
+        narrator.startScene("An override needs two people");
+        narrator.printText("The fire service asks for a feeder to be switched off, although it supplies customers.");
+        String breaker = desk.findBreaker("S", List.of(ReasonCode.LOAD_INTERRUPTION));
+        Decision refusal = desk.expectRefusal(OPEN, breaker, ReasonCode.LOAD_INTERRUPTION);
+        Session requester = desk.getSession(FIRST_OPERATOR);
+        RuleOverride override = requester
+                .requestOverride(refusal.decisionId(), "Fire next to the cable")
+                .join();
+        narrator.printAnswer(
+                FIRST_OPERATOR, "request an override", override.state().name(), true, override.justification());
+
+        int status = requester
+                .approveOverride(override.id())
+                .handle((approved, error) ->
+                        error != null && error.getCause() instanceof ApiException cause ? cause.getStatus() : 200)
+                .join();
+        requireOutcome(status / 100 == 4, "a 4xx status for approving one's own override, but got " + status);
+        narrator.printAnswer(FIRST_OPERATOR, "approve the same override", "REJECTED", false, "HTTP " + status);
+
+        RuleOverride approved =
+                desk.getSession(SECOND_OPERATOR).approveOverride(override.id()).join();
+        narrator.printAnswer(
+                SECOND_OPERATOR, "approve the override", approved.state().name(), true, "for one command");
+        desk.waitUntilCompleted(desk.dispatchCommand(OPEN, breaker, override.id()));
+    }
+
+    /** Waits until every station has proven its readings after this call, so that no change is still on its way. */
+    private void waitForCurrentReadings() {
+        long startLogTimeMs = getLogTimeMs();
+        waitUntil(
+                () -> {
+                    long elapsedMs = getLogTimeMs() - startLogTimeMs;
+                    return listLinks().stream()
+                            .allMatch(
+                                    link -> link.status() == StationLink.Status.FRESH && !isOlderThan(link, elapsedMs));
+                },
+                "every station to be fresh");
+    }
+
+    private long getLogTimeMs() {
+        return desk.getSession(FIRST_OPERATOR).getStatus().join().logTimeMs();
+    }
+
+    private List<StationLink> listLinks() {
+        return desk.getSession(FIRST_OPERATOR).listLinks().join();
+    }
+
+    private static boolean isOlderThan(StationLink link, long ageMs) {
+        return link.ageMs() == null || link.ageMs() > ageMs;
+    }
+}

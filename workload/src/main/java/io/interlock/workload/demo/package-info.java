@@ -1,0 +1,2 @@
+/** A narrated, self-checking tour of a running cluster. */
+package io.interlock.workload.demo;

@@ -1,0 +1,145 @@
+package io.interlock.workload.operator;
+
+import io.interlock.client.ApiException;
+import io.interlock.client.Session;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.workload.operator.Exchange.Purpose;
+import io.interlock.workload.operator.Procedure.Step;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one thread of a workload. It sends each request at its scheduled time, whether or not earlier ones were answered.
+ * The client bounds the number of pending requests.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every task reports its failure through the field termination.
+final class RequestScheduler {
+    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("workload").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+    private final String requestIdPrefix = UUID.randomUUID() + "-";
+    private final Function<String, Session> sessions;
+    private final Consumer<Exchange> exchangeListener;
+    private long requestCount;
+    private int pendingCount;
+    private boolean isStopping;
+
+    RequestScheduler(Function<String, Session> sessions, Consumer<Exchange> exchangeListener) {
+        this.sessions = sessions;
+        this.exchangeListener = exchangeListener;
+    }
+
+    String createRequestId() {
+        return requestIdPrefix + requestCount++;
+    }
+
+    Request.Command createCommand(Step step, boolean synchronize) {
+        return new Request.Command(createRequestId(), step.device().id(), step.action(), synchronize, null, false);
+    }
+
+    /** Runs {@code task} at {@code timeNs}, unless the workload is stopping by then. */
+    void scheduleAt(long timeNs, Runnable task) {
+        Runnable guardedTask = () -> {
+            if (!isStopping) {
+                runTask(task);
+            }
+        };
+        executor.schedule(guardedTask, timeNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+
+    void scheduleAfter(long delayMs, Runnable task) {
+        scheduleAt(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs), task);
+    }
+
+    /** Calls {@code action} with each time of a Poisson process. A late scheduler skips none of them. */
+    void scheduleArrivals(long firstTimeNs, double ratePerSecond, RandomGenerator random, LongConsumer action) {
+        scheduleAt(firstTimeNs, () -> {
+            long nowNs = System.nanoTime();
+            long timeNs = firstTimeNs;
+            for (; timeNs - nowNs <= 0; timeNs += (long) (random.nextExponential() / ratePerSecond * 1e9)) {
+                action.accept(timeNs);
+            }
+            scheduleArrivals(timeNs, ratePerSecond, random, action);
+        });
+    }
+
+    void sendRequest(Purpose purpose, String user, Request request, long scheduledTimeNs, Consumer<Exchange> callback) {
+        pendingCount++;
+        callApi(sessions.apply(user), request).whenComplete((reply, error) -> {
+            long answerTimeNs = System.nanoTime();
+            executeTask(() -> {
+                Exchange exchange = new Exchange(
+                        purpose, user, request, scheduledTimeNs, answerTimeNs, getHttpStatus(error), reply);
+                exchangeListener.accept(exchange);
+                callback.accept(exchange);
+                pendingCount--;
+                terminateIfIdle();
+            });
+        });
+    }
+
+    /** Sends an unmeasured read. {@code callback} receives null if it fails. */
+    <T> void sendRead(String user, Function<Session, CompletableFuture<T>> read, Consumer<@Nullable T> callback) {
+        read.apply(sessions.apply(user)).whenComplete((reply, error) -> executeTask(() -> callback.accept(reply)));
+    }
+
+    /** Stops sending, waits for the pending answers, and throws the first exception of any task. */
+    void stop() {
+        executeTask(() -> {
+            isStopping = true;
+            terminateIfIdle();
+        });
+        try {
+            termination.join();
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    private void terminateIfIdle() {
+        if (isStopping && pendingCount == 0) {
+            termination.complete(true);
+        }
+    }
+
+    private void executeTask(Runnable task) {
+        executor.execute(() -> runTask(task));
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error error) {
+            termination.completeExceptionally(error);
+        }
+    }
+
+    private static CompletableFuture<? extends Resource> callApi(Session session, Request request) {
+        return switch (request) {
+            case Request.Command command -> session.submitCommand(command);
+            case Request.Dispatch dispatch -> session.dispatchPermit(dispatch);
+            case Request.CancelPermit cancellation -> session.cancelPermit(cancellation.permitId());
+            case Request.NoOperation unused -> session.commitNoOperation();
+            default -> throw new IllegalArgumentException("the workload does not send " + request);
+        };
+    }
+
+    private static int getHttpStatus(@Nullable Throwable error) {
+        return switch (error) {
+            case null -> 200;
+            case ApiException apiError -> apiError.getStatus();
+            case CompletionException wrapper when wrapper.getCause() != null -> getHttpStatus(wrapper.getCause());
+            default -> throw new IllegalStateException("the client failed without an HTTP status", error);
+        };
+    }
+}

@@ -1,0 +1,33 @@
+package io.interlock.workload.operator;
+
+import io.interlock.core.InvalidInputException;
+
+/**
+ * The parameters of a {@link Workload}.
+ *
+ * @param commandRate commands per second over all operators; dispatches come in addition
+ * @param dispatchDelayMs the time that an operator takes between a permit and its dispatch
+ * @param heldPermitCount further permits that are kept outstanding and never dispatched
+ */
+public record WorkloadSettings(
+        int operatorCount, int commandRate, int mistakePercent, int dispatchDelayMs, int heldPermitCount, long seed) {
+    public WorkloadSettings {
+        checkRange("the number of operators", operatorCount, 1, 10_000);
+        checkRange("the command rate", commandRate, 1, 200_000);
+        checkRange("the percentage of mistakes", mistakePercent, 0, 100);
+        checkRange("the dispatch delay", dispatchDelayMs, 0, 60_000);
+        checkRange("the number of held permits", heldPermitCount, 0, 100_000);
+    }
+
+    /** Returns the peak of a storm restoration. */
+    public static WorkloadSettings createStorm(long seed) {
+        return new WorkloadSettings(40, 60, 10, 250, 0, seed);
+    }
+
+    private static void checkRange(String parameter, int value, int minimum, int maximum) {
+        if (value < minimum || value > maximum) {
+            throw new InvalidInputException(
+                    "%s must be between %d and %d, but is %d".formatted(parameter, minimum, maximum, value));
+        }
+    }
+}
