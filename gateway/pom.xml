@@ -43,5 +43,12 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <!-- An independent IEC 104 implementation. It is GPL-licensed, so it must stay in test scope. -->
+    <dependency>
+      <groupId>org.openmuc</groupId>
+      <artifactId>j60870</artifactId>
+      <version>1.5.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

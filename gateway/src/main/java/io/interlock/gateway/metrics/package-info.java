@@ -1,0 +1,2 @@
+/** The gateway's meters and their HTTP endpoint. */
+package io.interlock.gateway.metrics;

@@ -1,0 +1,2 @@
+/** The driver for the Protobuf station link. */
+package io.interlock.gateway.stationlink;

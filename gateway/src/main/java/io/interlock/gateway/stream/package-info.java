@@ -1,0 +1,2 @@
+/** The protocol-independent state of a station, shared by a driver and the uplink. */
+package io.interlock.gateway.stream;

@@ -1,0 +1,109 @@
+package io.interlock.gateway;
+
+import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.AsduCodec;
+import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.iec104.link.LinkLayer;
+import io.interlock.iec104.link.LinkParameters;
+import io.interlock.transport.Connection;
+import io.interlock.transport.ConnectionHandler;
+import io.interlock.transport.Identity;
+import io.interlock.transport.simulation.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A scripted IEC 104 station A with the addresses of {@link #POINT_LIST}. */
+final class FakeOutstation implements ConnectionHandler {
+    static final int COMMON_ADDRESS = 5;
+    static final String POINT_LIST = """
+            station,point,type,common_address,address,kv_per_unit,command_address,synchronize_address,command_type
+            A,A.Q0,double,5,1,,101,201,
+            A,A.Q1,single_inverted,5,2,,102,,single
+            A,A.VT,float,5,3,1,,,
+            A,buffer,overflow,5,9,,,,
+            """;
+
+    final Map<Integer, Asdu> repliesByAddress = new TreeMap<>();
+    final List<Asdu> commands = new ArrayList<>();
+    Consumer<Asdu> interrogationHandler = this::answerInterrogation;
+    Consumer<Asdu> commandHandler = this::confirmRequest;
+    int connectionCount;
+    long lagMs;
+    private final SimulatedProcess process;
+    private Connection connection;
+    private LinkLayer link;
+
+    FakeOutstation(SimulatedProcess process) {
+        this.process = process;
+        setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_OFF, 0);
+        setReply(AsduType.M_SP_NA_1, 2, 1, 0);
+        setReply(AsduType.M_ME_NC_1, 3, Float.floatToIntBits(132), 0);
+        process.createNetwork(new Identity(Identity.Role.STATION, "A")).listen(process, "A:2404", LinkLayer.FRAMING, () -> this);
+    }
+
+    static Asdu createReading(AsduType type, int cause, int address, int value, int quality) {
+        return Asdu.of(type, cause, COMMON_ADDRESS, List.of(new InformationObject(address, value, quality, 0)));
+    }
+
+    void setReply(AsduType type, int address, int value, int quality) {
+        repliesByAddress.put(address, createReading(type, Cause.INTERROGATED, address, value, quality));
+    }
+
+    void sendEvent(AsduType type, int address, int value) {
+        sendAsdu(createReading(type, Cause.SPONTANEOUS, address, value, 0));
+    }
+
+    void sendAsdu(Asdu asdu) {
+        link.sendAsdu(AsduCodec.encodeAsdu(asdu), process.getMonotonicTimeNs());
+    }
+
+    void sendFrame(byte[] frame) {
+        Connection target = connection;
+        process.schedule(TimeUnit.MILLISECONDS.toNanos(lagMs), () -> target.send(frame));
+    }
+
+    void confirmRequest(Asdu request) {
+        sendAsdu(request.createReply(request.cause() + 1, false));
+    }
+
+    void answerInterrogation(Asdu request) {
+        confirmRequest(request);
+        repliesByAddress.values().forEach(this::sendAsdu);
+        sendAsdu(request.createReply(Cause.ACTIVATION_TERMINATION, false));
+    }
+
+    List<Asdu> getExecutes() {
+        return commands.stream().filter(command -> !command.objects().getFirst().isSelect()).toList();
+    }
+
+    @Override
+    public void onOpen(Connection openedConnection) {
+        connection = openedConnection;
+        connectionCount++;
+        link = new LinkLayer(LinkLayer.Role.CONTROLLED, LinkParameters.DEFAULT, this::sendFrame, process.getMonotonicTimeNs());
+    }
+
+    @Override
+    public void onFrame(byte[] payload) {
+        byte[] asduBytes = link.receiveFrame(payload, process.getMonotonicTimeNs());
+        if (asduBytes == null) {
+            return;
+        }
+        Asdu request = AsduCodec.decodeAsdu(asduBytes);
+        if (request.type() == AsduType.C_IC_NA_1) {
+            interrogationHandler.accept(request);
+        } else {
+            commands.add(request);
+            commandHandler.accept(request);
+        }
+    }
+
+    @Override
+    public void onClose(String reason) {}
+}

@@ -1,0 +1,128 @@
+package io.interlock.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.interlock.core.model.Action;
+import io.interlock.core.telemetry.CommandStatus;
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.telemetry.PointValue;
+import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.NettyEventLoop;
+import io.interlock.transport.NettyNetwork;
+import io.interlock.transport.Network;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TimeZone;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openmuc.j60870.ie.IeTime56;
+
+/** Closes a breaker of a j60870 station over TCP, and checks the exchange with j60870 and with Wireshark. */
+class Iec104InteroperabilityTest {
+    private static final Instant SUMMER_INSTANT = Instant.parse("2027-07-01T12:34:56.789Z");
+    private static final ZoneId ZONE = ZoneId.of("Europe/Berlin");
+
+    private final NettyEventLoop loop = new NettyEventLoop("test");
+    private final FakeLeader leader = new FakeLeader(loop, 1);
+    private final List<String> capturedLines = new CopyOnWriteArrayList<>();
+    private Cancellable leaderListener;
+    private J60870Station station;
+    private Gateway gateway;
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void closeBreaker() throws Exception {
+        int stationPort = findFreePort();
+        station = new J60870Station(stationPort);
+        Network network = NettyNetwork.createPlain();
+        String leaderAddress = "127.0.0.1:" + findFreePort();
+        leaderListener = network.listen(loop, leaderAddress, FakeLeader.FRAMING, () -> leader);
+        var iec104 = new GatewayConfiguration.Iec104(Files.writeString(directory.resolve("points.csv"), FakeOutstation.POINT_LIST),
+                List.of(new GatewayConfiguration.Iec104Station("A", "127.0.0.1:" + stationPort, ZONE.getId(), true)), null);
+        gateway = new Gateway(
+                new GatewayConfiguration("g1", directory, "127.0.0.1:0", Map.of("r1", leaderAddress), null, iec104, null),
+                new Gateway.Environment(loop, List.of(loop), network, new CapturingNetwork(network, capturedLines), new Random(1), () -> SUMMER_INSTANT, new SimpleMeterRegistry()));
+        // Four replies exceed the station's window k, so they need the gateway's acknowledgements.
+        waitUntil(() -> leader.getWatermarks("A").size() >= 4);
+        leader.sendMessage(new DeliverCommand(
+                new FieldCommand("p1", 1, "A", "A.Q0", Action.CLOSE, false, leader.getReports("A").getLast().epoch(), Long.MAX_VALUE)));
+        waitUntil(() -> leader.getValues("A.Q0").contains(PointValue.CLOSED));
+    }
+
+    @AfterEach
+    void stopComponents() {
+        gateway.close();
+        leaderListener.cancel();
+        loop.close();
+        station.close();
+    }
+
+    @Test
+    void exchangesReadingsAndCommandsWithJ60870() {
+        assertThat(leader.getValues("A.Q0")).startsWith(PointValue.OPEN).endsWith(PointValue.CLOSED);
+        assertThat(leader.getValues("A.Q1")).containsExactly(PointValue.BAD_QUALITY);
+        assertThat(leader.getValues("A.VT")).containsExactly(PointValue.LIVE);
+        assertThat(leader.getCommandStatuses("A")).containsOnly(CommandStatus.ACKNOWLEDGED);
+        assertThat(station.commands).hasSize(2);
+        IeTime56 timeTag = (IeTime56) station.commands.getLast()[1];
+        assertThat(timeTag.isSummerTime()).isTrue();
+        assertThat(timeTag.getTimestamp(2000, TimeZone.getTimeZone(ZONE))).isEqualTo(SUMMER_INSTANT.toEpochMilli());
+        assertThat(station.errors).isEmpty();
+    }
+
+    @Test
+    void producesTrafficThatTsharkDecodesWithoutErrors() throws Exception {
+        Files.write(directory.resolve("frames.txt"), capturedLines);
+        runProgram("text2pcap", "-D", "-T", "2404,40000", "frames.txt", "frames.pcap");
+        assertThat(runProgram("tshark", "-n", "-r", "frames.pcap", "-Y", "_ws.malformed || _ws.expert || !iec60870_104")).isEmpty();
+        assertThat(runProgram("tshark", "-n", "-r", "frames.pcap", "-Y", "iec60870_asdu.typeid == 59 && iec60870_asdu.causetx == 6",
+                        "-Tfields", "-eiec60870_asdu.ioa", "-eiec60870_asdu.dco"))
+                .containsExactly("101\t0x82", "101\t0x02");
+    }
+
+    private List<String> runProgram(String... command) throws IOException, InterruptedException {
+        Process process;
+        try {
+            process = new ProcessBuilder(command).directory(directory.toFile()).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+        } catch (IOException exception) {
+            assumeTrue(Boolean.parseBoolean(System.getenv("CI")), command[0] + " is not installed");
+            throw exception;
+        }
+        List<String> lines = process.inputReader(UTF_8).lines().toList();
+        assertThat(process.waitFor()).as("exit code of " + command[0]).isZero();
+        return lines;
+    }
+
+    private static int findFreePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        long startNs = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(60));
+            Thread.sleep(10);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Application service data units and their encoding. */
+package io.interlock.iec104.asdu;

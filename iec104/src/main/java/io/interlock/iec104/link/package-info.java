@@ -1,0 +1,2 @@
+/** The link layer: frames, sequence numbers, windows and timers. */
+package io.interlock.iec104.link;

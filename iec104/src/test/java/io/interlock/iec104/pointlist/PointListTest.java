@@ -1,0 +1,101 @@
+package io.interlock.iec104.pointlist;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.testing.MutationFuzzer;
+import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
+import io.interlock.iec104.pointlist.PointList.StationAddresses;
+import io.interlock.iec104.pointlist.PointListValidator.Finding;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PointListTest {
+    private static final String TABLE = """
+            station,point,type,common_address,address,kv_per_unit,command_address,synchronize_address
+            A,Q0,double,5,1,,101,
+            """;
+
+    private static PointList parseText(String text) {
+        return PointListCsv.parseTable(text.getBytes(UTF_8));
+    }
+
+    @Property(seed = "1")
+    void readsWhatItWrites(
+            @ForAll @StringLength(min = 1, max = 6) @Chars({'a', 'é', '=', '-', '\'', '"', ',', ';', '/'}) String id,
+            @ForAll @IntRange(min = 1, max = 500_000) int voltsPerUnit) {
+        PointList pointList = new PointList(new LinkedHashMap<>(Map.of(id, new StationAddresses(id, 1, List.of(
+                new PointAddress(id, PointType.SCALED, 1, voltsPerUnit / 1000.0, AsduType.C_DC_TA_1, 0, 0),
+                new PointAddress(id + "2", PointType.SINGLE_INVERTED, 2, 0, AsduType.C_SC_TA_1, 2, 3))))));
+        byte[] table = PointListCsv.formatTable(pointList);
+        assertThat(PointListCsv.parseTable(table)).isEqualTo(pointList);
+        assertThat(new String(table, UTF_8)).doesNotContainPattern("\n\"?[=-]");
+    }
+
+    @Test
+    void readsATableAsASpreadsheetSavesIt() {
+        PointList pointList = parseText("""
+                \uFEFFAshby signal list;;;;;;\r
+                \r
+                Address;Common Address;Station;Point;TYPE;kV per unit;Remark\r
+                1001,0;5; A ;VT;M_ME_NC_1;0,001;"in volts; checked"\r
+                ;;;;;;\r
+                1002;5;A;Q0;31;;\r
+                """);
+        assertThat(pointList.getStation("A").points()).containsExactly(
+                new PointAddress("VT", PointType.FLOAT, 1001, 0.001, AsduType.C_DC_TA_1, 0, 0),
+                new PointAddress("Q0", PointType.DOUBLE, 1002, 0, AsduType.C_DC_TA_1, 0, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            A,Q0,double,5,2         | point 'Q0' of station 'A' is already used on line 2
+            A,Q1,double,5,1         | address 1 of station 'A' is already used on line 2
+            A,Q1,double,5,2,,101    | command address 101 of station 'A' is already used
+            A,Q1,double,5,2,,7,7    | command address 7 of station 'A' is already used
+            A,Q1,double,6,2         | expected 5 as in the earlier rows
+            A,Q1,triple,5,2         | column "type" is "triple"
+            A,Q1,double,5,2.000     | column "address" is "2.000"
+            A,Q1,double,5,16777216  | from 1 to 16777215
+            A,VT,float,5,2          | column "kv_per_unit" is empty
+            A,VT,float,5,2,"1,000"  | unambiguous number
+            A,VT,float,5,2,0        | a positive number
+            A,VT,float,5,2,1,7      | an empty cell for type float
+            """)
+    void namesTheLineAndCauseOfAnError(String row, String expectedMessage) {
+        assertThatThrownBy(() -> parseText(TABLE + row)).isInstanceOf(InvalidInputException.class).hasMessageStartingWith("line 3: ").hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void survivesMutatedInput() {
+        MutationFuzzer.fuzzDecoder((TABLE + "A,VT,float,5,2,1.5e-3\n").getBytes(UTF_8), PointListCsv::parseTable);
+    }
+
+    @Test
+    void findsTheDifferencesFromAModel() {
+        ModelDefinition model = GridGenerator.generate(3, 1);
+        PointList generated = PointListGenerator.generatePointList(model);
+        assertThat(PointListValidator.validatePointList(generated, model)).isEmpty();
+        String edited = new String(PointListCsv.formatTable(generated), UTF_8)
+                .replace("S1.132.L1.Q9,", "S1.132.L1.Q99,").replace("S1.132.L1.VT,float", "S1.132.L1.VT,double") + "X,Q0,double,1,1\n";
+        assertThat(PointListValidator.validatePointList(parseText(edited), model)).extracting(Finding::message).containsExactlyInAnyOrder(
+                "point 'S1.132.L1.Q99' of station 'S1' is not a switch or sensor of that station in the model",
+                "point 'S1.132.L1.Q9' of station 'S1' has no row, so it is always unknown",
+                "point 'S1.132.L1.VT' of station 'S1' has type double, but is a sensor in the model",
+                "station 'X' is not in the model, or has no point there");
+    }
+}
