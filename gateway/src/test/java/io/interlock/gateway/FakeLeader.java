@@ -49,7 +49,10 @@ final class FakeLeader implements ConnectionHandler {
     }
 
     static StationPoints createStationPoints(String station, double liveThresholdKv) {
-        return new StationPoints(station, List.of(station + ".Q0", station + ".Q1"), List.of(new SensorThreshold(station + ".VT", liveThresholdKv)));
+        return new StationPoints(
+                station,
+                List.of(station + ".Q0", station + ".Q1"),
+                List.of(new SensorThreshold(station + ".VT", liveThresholdKv)));
     }
 
     void sendMessage(ReplicaToGateway message) {
@@ -61,11 +64,16 @@ final class FakeLeader implements ConnectionHandler {
     }
 
     List<StationReport> getReports(String station) {
-        return batches.stream().flatMap(batch -> batch.reports().stream()).filter(report -> report.station().equals(station)).toList();
+        return batches.stream()
+                .flatMap(batch -> batch.reports().stream())
+                .filter(report -> report.station().equals(station))
+                .toList();
     }
 
     List<StationReport> getSnapshotReports(String station) {
-        return getReports(station).stream().filter(report -> report.snapshot() != null).toList();
+        return getReports(station).stream()
+                .filter(report -> report.snapshot() != null)
+                .toList();
     }
 
     /** Returns the values of {@code point} in all snapshots and changes, in order. */
@@ -73,19 +81,29 @@ final class FakeLeader implements ConnectionHandler {
         List<PointValue> values = new ArrayList<>();
         batches.stream().flatMap(batch -> batch.reports().stream()).forEach(report -> {
             if (report.snapshot() != null) {
-                report.snapshot().readings().stream().filter(reading -> reading.point().equals(point)).forEach(reading -> values.add(reading.value()));
+                report.snapshot().readings().stream()
+                        .filter(reading -> reading.point().equals(point))
+                        .forEach(reading -> values.add(reading.value()));
             }
-            report.changes().stream().filter(change -> change.point().equals(point)).forEach(change -> values.add(change.value()));
+            report.changes().stream()
+                    .filter(change -> change.point().equals(point))
+                    .forEach(change -> values.add(change.value()));
         });
         return values;
     }
 
     List<CommandStatus> getCommandStatuses(String station) {
-        return getReports(station).stream().flatMap(report -> report.commands().stream()).map(CommandReport::status).toList();
+        return getReports(station).stream()
+                .flatMap(report -> report.commands().stream())
+                .map(CommandReport::status)
+                .toList();
     }
 
     List<Watermark> getWatermarks(String station) {
-        return getReports(station).stream().map(StationReport::watermark).filter(Objects::nonNull).toList();
+        return getReports(station).stream()
+                .map(StationReport::watermark)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     long getAgeMs(String station) {

@@ -44,7 +44,8 @@ final class FakeOutstation implements ConnectionHandler {
         setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_OFF, 0);
         setReply(AsduType.M_SP_NA_1, 2, 1, 0);
         setReply(AsduType.M_ME_NC_1, 3, Float.floatToIntBits(132), 0);
-        process.createNetwork(new Identity(Identity.Role.STATION, "A")).listen(process, "A:2404", LinkLayer.FRAMING, () -> this);
+        process.createNetwork(new Identity(Identity.Role.STATION, "A"))
+                .listen(process, "A:2404", LinkLayer.FRAMING, () -> this);
     }
 
     static Asdu createReading(AsduType type, int cause, int address, int value, int quality) {
@@ -79,14 +80,17 @@ final class FakeOutstation implements ConnectionHandler {
     }
 
     List<Asdu> getExecutes() {
-        return commands.stream().filter(command -> !command.objects().getFirst().isSelect()).toList();
+        return commands.stream()
+                .filter(command -> !command.objects().getFirst().isSelect())
+                .toList();
     }
 
     @Override
     public void onOpen(Connection openedConnection) {
         connection = openedConnection;
         connectionCount++;
-        link = new LinkLayer(LinkLayer.Role.CONTROLLED, LinkParameters.DEFAULT, this::sendFrame, process.getMonotonicTimeNs());
+        link = new LinkLayer(
+                LinkLayer.Role.CONTROLLED, LinkParameters.DEFAULT, this::sendFrame, process.getMonotonicTimeNs());
     }
 
     @Override

@@ -34,11 +34,21 @@ final class FakeStation implements ConnectionHandler {
 
     FakeStation(SimulatedProcess process, Identity identity) {
         this.process = process;
-        snapshot.addPoints(Point.newBuilder().setId(identity.id() + ".Q0").setValue(SwitchState.SWITCH_STATE_OPEN_VALUE))
-                .addPoints(Point.newBuilder().setId(identity.id() + ".Q1").setValue(SwitchState.SWITCH_STATE_OPEN_VALUE))
-                .addPoints(Point.newBuilder().setId(identity.id() + ".VT").setIsSensor(true).setValue(132_000));
-        process.createNetwork(identity).connect(process, "g1:1", new Identity(Identity.Role.GATEWAY, "g1"),
-                Framing.ofLengthPrefix(StationProtocol.MAX_FRAME_BYTES), this);
+        snapshot.addPoints(
+                        Point.newBuilder().setId(identity.id() + ".Q0").setValue(SwitchState.SWITCH_STATE_OPEN_VALUE))
+                .addPoints(
+                        Point.newBuilder().setId(identity.id() + ".Q1").setValue(SwitchState.SWITCH_STATE_OPEN_VALUE))
+                .addPoints(Point.newBuilder()
+                        .setId(identity.id() + ".VT")
+                        .setIsSensor(true)
+                        .setValue(132_000));
+        process.createNetwork(identity)
+                .connect(
+                        process,
+                        "g1:1",
+                        new Identity(Identity.Role.GATEWAY, "g1"),
+                        Framing.ofLengthPrefix(StationProtocol.MAX_FRAME_BYTES),
+                        this);
     }
 
     void sendUpdates(int pointIndex, int... values) {
@@ -51,8 +61,12 @@ final class FakeStation implements ConnectionHandler {
     }
 
     void sendCommandUpdate(String permitId, String device, CommandState state) {
-        sendMessage(StationMessage.newBuilder().setCommandUpdate(
-                CommandUpdate.newBuilder().setSequence(++sequence).setPermitId(permitId).setDevice(device).setState(state)));
+        sendMessage(StationMessage.newBuilder()
+                .setCommandUpdate(CommandUpdate.newBuilder()
+                        .setSequence(++sequence)
+                        .setPermitId(permitId)
+                        .setDevice(device)
+                        .setState(state)));
     }
 
     void sendMessage(StationMessage.Builder message) {
@@ -81,10 +95,15 @@ final class FakeStation implements ConnectionHandler {
             throw new AssertionError(exception);
         }
         switch (message.getBodyCase()) {
-            case SUBSCRIBE -> sendMessage(StationMessage.newBuilder()
-                    .setSnapshot(snapshot.setSequence(sequence).setIncarnation(message.getSubscribe().getIncarnation())));
-            case PROBE -> sendMessage(StationMessage.newBuilder()
-                    .setEcho(ProbeEcho.newBuilder().setProbeId(message.getProbe().getId()).setSequence(sequence)));
+            case SUBSCRIBE ->
+                sendMessage(StationMessage.newBuilder()
+                        .setSnapshot(snapshot.setSequence(sequence)
+                                .setIncarnation(message.getSubscribe().getIncarnation())));
+            case PROBE ->
+                sendMessage(StationMessage.newBuilder()
+                        .setEcho(ProbeEcho.newBuilder()
+                                .setProbeId(message.getProbe().getId())
+                                .setSequence(sequence)));
             case COMMAND -> commands.add(message.getCommand());
             case ERROR -> errors.add(message.getError().getMessage());
             case BODY_NOT_SET -> throw new AssertionError("empty message");

@@ -45,7 +45,12 @@ class Iec104DriverTest extends SimulatedGatewayTest {
     @BeforeEach
     void connectStation(@TempDir Path directory) throws IOException {
         Path pointList = Files.writeString(directory.resolve("points.csv"), FakeOutstation.POINT_LIST);
-        startGateway(new GatewayConfiguration.Iec104(pointList, List.of(new GatewayConfiguration.Iec104Station("A", "A:2404", TIME_ZONE, false)), null), null);
+        startGateway(
+                new GatewayConfiguration.Iec104(
+                        pointList,
+                        List.of(new GatewayConfiguration.Iec104Station("A", "A:2404", TIME_ZONE, false)),
+                        null),
+                null);
         runUntil(() -> leader.isLinkUp("A"));
     }
 
@@ -60,7 +65,15 @@ class Iec104DriverTest extends SimulatedGatewayTest {
     @Nested
     class Readings {
         @ParameterizedTest
-        @CsvSource({"0x00,INTERMEDIATE", "0x02,CLOSED", "0x03,FAULTY", "0x81,BAD_QUALITY", "0x41,BAD_QUALITY", "0x21,BAD_QUALITY", "0x11,BAD_QUALITY"})
+        @CsvSource({
+            "0x00,INTERMEDIATE",
+            "0x02,CLOSED",
+            "0x03,FAULTY",
+            "0x81,BAD_QUALITY",
+            "0x41,BAD_QUALITY",
+            "0x21,BAD_QUALITY",
+            "0x11,BAD_QUALITY"
+        })
         void findsAChangeOfStateOrQualityWhoseEventWasLost(int octet, PointValue expected) {
             station.setReply(M_DP_NA_1, 1, octet, 0);
             runForMs(650);
@@ -120,7 +133,8 @@ class Iec104DriverTest extends SimulatedGatewayTest {
         @Test
         void ignoresTestDataOtherCommonAddressesAndUnlistedAddresses() {
             List<InformationObject> objects = List.of(new InformationObject(1, DOUBLE_ON, 0, 0));
-            station.sendAsdu(new Asdu(M_DP_NA_1, Cause.SPONTANEOUS, false, true, 0, FakeOutstation.COMMON_ADDRESS, objects));
+            station.sendAsdu(
+                    new Asdu(M_DP_NA_1, Cause.SPONTANEOUS, false, true, 0, FakeOutstation.COMMON_ADDRESS, objects));
             station.sendAsdu(Asdu.of(M_DP_NA_1, Cause.SPONTANEOUS, 6, objects));
             station.sendEvent(M_DP_TB_1, 77, DOUBLE_OFF);
             runForMs(650);
@@ -182,8 +196,15 @@ class Iec104DriverTest extends SimulatedGatewayTest {
     @Nested
     class Commands {
         private DeliverCommand deliverClose(String device, boolean synchronize, long epochOffset) {
-            DeliverCommand delivery = new DeliverCommand(new FieldCommand("permit-" + device, 1, "A", device, Action.CLOSE, synchronize,
-                    leader.getReports("A").getLast().epoch() + epochOffset, leader.getWatermarks("A").getLast().stationClockMs() + 2000));
+            DeliverCommand delivery = new DeliverCommand(new FieldCommand(
+                    "permit-" + device,
+                    1,
+                    "A",
+                    device,
+                    Action.CLOSE,
+                    synchronize,
+                    leader.getReports("A").getLast().epoch() + epochOffset,
+                    leader.getWatermarks("A").getLast().stationClockMs() + 2000));
             leader.sendMessage(delivery);
             runForMs(50);
             return delivery;
@@ -191,14 +212,20 @@ class Iec104DriverTest extends SimulatedGatewayTest {
 
         @ParameterizedTest
         @CsvSource({"A.Q0,false,C_DC_TA_1,101,2", "A.Q0,true,C_DC_TA_1,201,2", "A.Q1,false,C_SC_TA_1,102,1"})
-        void selectsAndExecutesOnceHoweverOftenACommandArrives(String device, boolean synchronize, AsduType type, int address, int state) {
+        void selectsAndExecutesOnceHoweverOftenACommandArrives(
+                String device, boolean synchronize, AsduType type, int address, int state) {
             leader.sendMessage(deliverClose(device, synchronize, 0));
             runForMs(50);
             assertThat(station.commands).extracting(Asdu::type).containsExactly(type, type);
-            assertThat(station.commands).flatMap(Asdu::objects).extracting(InformationObject::value).containsExactly(InformationObject.SELECT | state, state);
+            assertThat(station.commands)
+                    .flatMap(Asdu::objects)
+                    .extracting(InformationObject::value)
+                    .containsExactly(InformationObject.SELECT | state, state);
             InformationObject execute = station.commands.getLast().objects().getFirst();
             assertThat(execute.address()).isEqualTo(address);
-            assertThat(TimeTag.decodeInstant(execute.timeTag(), ZoneId.of(TIME_ZONE)).orElseThrow()).isBetween(START_TIME, START_TIME.plusSeconds(5));
+            assertThat(TimeTag.decodeInstant(execute.timeTag(), ZoneId.of(TIME_ZONE))
+                            .orElseThrow())
+                    .isBetween(START_TIME, START_TIME.plusSeconds(5));
             assertThat(leader.getCommandStatuses("A")).containsExactly(ACKNOWLEDGED, ACKNOWLEDGED);
         }
 

@@ -8,6 +8,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.telemetry.StationReport;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.NettyEventLoop;
@@ -56,15 +57,32 @@ class Iec104InteroperabilityTest {
         Network network = NettyNetwork.createPlain();
         String leaderAddress = "127.0.0.1:" + findFreePort();
         leaderListener = network.listen(loop, leaderAddress, FakeLeader.FRAMING, () -> leader);
-        var iec104 = new GatewayConfiguration.Iec104(Files.writeString(directory.resolve("points.csv"), FakeOutstation.POINT_LIST),
-                List.of(new GatewayConfiguration.Iec104Station("A", "127.0.0.1:" + stationPort, ZONE.getId(), true)), null);
+        var iec104 = new GatewayConfiguration.Iec104(
+                Files.writeString(directory.resolve("points.csv"), FakeOutstation.POINT_LIST),
+                List.of(new GatewayConfiguration.Iec104Station("A", "127.0.0.1:" + stationPort, ZONE.getId(), true)),
+                null);
         gateway = new Gateway(
-                new GatewayConfiguration("g1", directory, "127.0.0.1:0", Map.of("r1", leaderAddress), null, iec104, null),
-                new Gateway.Environment(loop, List.of(loop), network, new CapturingNetwork(network, capturedLines), new Random(1), () -> SUMMER_INSTANT, new SimpleMeterRegistry()));
+                new GatewayConfiguration(
+                        "g1", directory, "127.0.0.1:0", Map.of("r1", leaderAddress), null, iec104, null),
+                new Gateway.Environment(
+                        loop,
+                        List.of(loop),
+                        network,
+                        new CapturingNetwork(network, capturedLines),
+                        new Random(1),
+                        () -> SUMMER_INSTANT,
+                        new SimpleMeterRegistry()));
         // Four replies exceed the station's window k, so they need the gateway's acknowledgements.
         waitUntil(() -> leader.getWatermarks("A").size() >= 4);
-        leader.sendMessage(new DeliverCommand(
-                new FieldCommand("p1", 1, "A", "A.Q0", Action.CLOSE, false, leader.getReports("A").getLast().epoch(), Long.MAX_VALUE)));
+        leader.sendMessage(new DeliverCommand(new FieldCommand(
+                "p1",
+                1,
+                "A",
+                "A.Q0",
+                Action.CLOSE,
+                false,
+                leader.getReports("A").getLast().epoch(),
+                Long.MAX_VALUE)));
         waitUntil(() -> leader.getValues("A.Q0").contains(PointValue.CLOSED));
     }
 
@@ -86,23 +104,38 @@ class Iec104InteroperabilityTest {
         IeTime56 timeTag = (IeTime56) station.commands.getLast()[1];
         assertThat(timeTag.isSummerTime()).isTrue();
         assertThat(timeTag.getTimestamp(2000, TimeZone.getTimeZone(ZONE))).isEqualTo(SUMMER_INSTANT.toEpochMilli());
-        assertThat(station.errors).isEmpty();
+        assertThat(leader.getReports("A").stream().map(StationReport::epoch).distinct())
+                .as("connections")
+                .hasSize(1);
     }
 
     @Test
     void producesTrafficThatTsharkDecodesWithoutErrors() throws Exception {
         Files.write(directory.resolve("frames.txt"), capturedLines);
         runProgram("text2pcap", "-D", "-T", "2404,40000", "frames.txt", "frames.pcap");
-        assertThat(runProgram("tshark", "-n", "-r", "frames.pcap", "-Y", "_ws.malformed || _ws.expert || !iec60870_104")).isEmpty();
-        assertThat(runProgram("tshark", "-n", "-r", "frames.pcap", "-Y", "iec60870_asdu.typeid == 59 && iec60870_asdu.causetx == 6",
-                        "-Tfields", "-eiec60870_asdu.ioa", "-eiec60870_asdu.dco"))
+        assertThat(runProgram(
+                        "tshark", "-n", "-r", "frames.pcap", "-Y", "_ws.malformed || _ws.expert || !iec60870_104"))
+                .isEmpty();
+        assertThat(runProgram(
+                        "tshark",
+                        "-n",
+                        "-r",
+                        "frames.pcap",
+                        "-Y",
+                        "iec60870_asdu.typeid == 59 && iec60870_asdu.causetx == 6",
+                        "-Tfields",
+                        "-eiec60870_asdu.ioa",
+                        "-eiec60870_asdu.dco"))
                 .containsExactly("101\t0x82", "101\t0x02");
     }
 
     private List<String> runProgram(String... command) throws IOException, InterruptedException {
         Process process;
         try {
-            process = new ProcessBuilder(command).directory(directory.toFile()).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+            process = new ProcessBuilder(command)
+                    .directory(directory.toFile())
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
         } catch (IOException exception) {
             assumeTrue(Boolean.parseBoolean(System.getenv("CI")), command[0] + " is not installed");
             throw exception;

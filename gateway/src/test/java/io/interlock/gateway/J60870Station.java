@@ -25,13 +25,16 @@ import org.openmuc.j60870.ie.InformationObject;
 /** The station of {@link FakeOutstation#POINT_LIST} on OpenMUC's j60870, which shares no code with the driver. */
 final class J60870Station implements ServerEventListener, ConnectionEventListener, AutoCloseable {
     final List<InformationElement[]> commands = new CopyOnWriteArrayList<>();
-    final List<IOException> errors = new CopyOnWriteArrayList<>();
+
     private final Server server;
     private volatile Connection connection;
     private volatile DoublePointInformation position = DoublePointInformation.OFF;
 
     J60870Station(int port) throws IOException {
-        server = Server.builder().setBindAddr(InetAddress.getLoopbackAddress()).setPort(port).build();
+        server = Server.builder()
+                .setBindAddr(InetAddress.getLoopbackAddress())
+                .setPort(port)
+                .build();
         server.start(this);
     }
 
@@ -59,40 +62,49 @@ final class J60870Station implements ServerEventListener, ConnectionEventListene
         CauseOfTransmission cause = CauseOfTransmission.INTERROGATED_BY_STATION;
         sendReading(ASduType.M_DP_NA_1, cause, 1, new IeDoublePointWithQuality(position, false, false, false, false));
         sendReading(ASduType.M_SP_NA_1, cause, 2, new IeSinglePointWithQuality(true, false, false, false, true));
-        sendReading(ASduType.M_ME_NC_1, cause, 3, new IeShortFloat(132), new IeQuality(false, false, false, false, false));
+        sendReading(
+                ASduType.M_ME_NC_1, cause, 3, new IeShortFloat(132), new IeQuality(false, false, false, false, false));
         connection.sendActivationTermination(request);
     }
 
     private void answerCommand(ASdu request) throws IOException {
         InformationElement[] elements = request.getInformationObjects()[0].getInformationElements()[0];
         commands.add(elements);
-        if (elements[0] instanceof IeDoubleCommand command && !command.isSelect()
+        if (elements[0] instanceof IeDoubleCommand command
+                && !command.isSelect()
                 && command.getCommandState() == IeDoubleCommand.DoubleCommandState.ON) {
             position = DoublePointInformation.ON;
-            sendReading(ASduType.M_DP_TB_1, CauseOfTransmission.RETURN_INFO_REMOTE, 1,
-                    new IeDoublePointWithQuality(position, false, false, false, false), new IeTime56(System.currentTimeMillis()));
+            sendReading(
+                    ASduType.M_DP_TB_1,
+                    CauseOfTransmission.RETURN_INFO_REMOTE,
+                    1,
+                    new IeDoublePointWithQuality(position, false, false, false, false),
+                    new IeTime56(System.currentTimeMillis()));
             connection.sendActivationTermination(request);
         }
     }
 
-    private void sendReading(ASduType type, CauseOfTransmission cause, int address, InformationElement... elements) throws IOException {
-        connection.send(new ASdu(type, false, cause, false, false, 0, FakeOutstation.COMMON_ADDRESS, new InformationObject(address, elements)));
+    private void sendReading(ASduType type, CauseOfTransmission cause, int address, InformationElement... elements)
+            throws IOException {
+        connection.send(new ASdu(
+                type,
+                false,
+                cause,
+                false,
+                false,
+                0,
+                FakeOutstation.COMMON_ADDRESS,
+                new InformationObject(address, elements)));
     }
 
     @Override
-    public void connectionClosed(IOException cause) {
-        errors.add(cause);
-    }
+    public void connectionClosed(IOException cause) {}
 
     @Override
-    public void connectionAttemptFailed(IOException cause) {
-        errors.add(cause);
-    }
+    public void connectionAttemptFailed(IOException cause) {}
 
     @Override
-    public void serverStoppedListeningIndication(IOException cause) {
-        errors.add(cause);
-    }
+    public void serverStoppedListeningIndication(IOException cause) {}
 
     @Override
     public void dataTransferStateChanged(boolean isStopped) {}

@@ -34,9 +34,16 @@ abstract class SimulatedGatewayTest {
     void startGateway(GatewayConfiguration.Iec104 iec104, GatewayConfiguration.Tuning tuning) {
         Network network = gatewayProcess.createNetwork(new Identity(Identity.Role.GATEWAY, "g1"));
         Gateway unused = new Gateway(
-                new GatewayConfiguration("g1", Path.of("tls"), "g1:1", Map.of("r1", "r1:1", "r2", "r2:1"), null, iec104, tuning),
-                new Gateway.Environment(gatewayProcess, List.of(gatewayProcess), network, network, world.createRandom(),
-                        () -> START_TIME.plusNanos(world.getTimeNs()), registry));
+                new GatewayConfiguration(
+                        "g1", Path.of("tls"), "g1:1", Map.of("r1", "r1:1", "r2", "r2:1"), null, iec104, tuning),
+                new Gateway.Environment(
+                        gatewayProcess,
+                        List.of(gatewayProcess),
+                        network,
+                        network,
+                        world.createRandom(),
+                        () -> START_TIME.plusNanos(world.getTimeNs()),
+                        registry));
     }
 
     void runForMs(long durationMs) {
@@ -50,7 +57,8 @@ abstract class SimulatedGatewayTest {
     private FakeLeader startReplica(String id, long term) {
         SimulatedProcess process = world.startProcess(id);
         FakeLeader replica = new FakeLeader(process, term);
-        process.createNetwork(new Identity(Identity.Role.REPLICA, id)).listen(process, id + ":1", FakeLeader.FRAMING, () -> replica);
+        process.createNetwork(new Identity(Identity.Role.REPLICA, id))
+                .listen(process, id + ":1", FakeLeader.FRAMING, () -> replica);
         return replica;
     }
 }

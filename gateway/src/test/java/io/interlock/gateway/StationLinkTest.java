@@ -58,11 +58,16 @@ class StationLinkTest extends SimulatedGatewayTest {
     }
 
     private static int[] createToggles(int count) {
-        return IntStream.range(0, count).map(index -> index % 2 == 0 ? SWITCH_STATE_CLOSED_VALUE : SWITCH_STATE_OPEN_VALUE).toArray();
+        return IntStream.range(0, count)
+                .map(index -> index % 2 == 0 ? SWITCH_STATE_CLOSED_VALUE : SWITCH_STATE_OPEN_VALUE)
+                .toArray();
     }
 
     private static long countGaps(List<StationReport> reports) {
-        return IntStream.range(1, reports.size()).filter(index -> reports.get(index).fromSequence() != reports.get(index - 1).toSequence()).count();
+        return IntStream.range(1, reports.size())
+                .filter(index -> reports.get(index).fromSequence()
+                        != reports.get(index - 1).toSequence())
+                .count();
     }
 
     @Nested
@@ -152,7 +157,9 @@ class StationLinkTest extends SimulatedGatewayTest {
             FakeStation addedStation = connectStation("C");
             runForMs(300);
             assertThat(addedStation.errors).containsExactly("station 'C' is not in the model");
-            leader.catalog = new Catalog("second", List.of(FakeLeader.createStationPoints("A", 200), FakeLeader.createStationPoints("C", 40)));
+            leader.catalog = new Catalog(
+                    "second",
+                    List.of(FakeLeader.createStationPoints("A", 200), FakeLeader.createStationPoints("C", 40)));
             runUntil(() -> leader.isLinkUp("C"));
             assertThat(leader.getValues("A.VT")).containsExactly(LIVE, DEAD);
             assertThat(leader.isLinkUp("A")).isTrue();
@@ -203,7 +210,16 @@ class StationLinkTest extends SimulatedGatewayTest {
         void deliversACommandUnchanged() {
             leader.sendMessage(new DeliverCommand(new FieldCommand("p1", 1, "A", "A.Q0", Action.CLOSE, true, 7, 900)));
             runForMs(5);
-            assertThat(station.commands).singleElement().extracting("permitId", "incarnation", "epoch", "deadlineStationClockMs", "device", "target", "synchronize")
+            assertThat(station.commands)
+                    .singleElement()
+                    .extracting(
+                            "permitId",
+                            "incarnation",
+                            "epoch",
+                            "deadlineStationClockMs",
+                            "device",
+                            "target",
+                            "synchronize")
                     .containsExactly("p1", 1L, 7L, 900L, "A.Q0", SwitchState.SWITCH_STATE_CLOSED, true);
         }
 
@@ -216,17 +232,20 @@ class StationLinkTest extends SimulatedGatewayTest {
             gatewayProcess.resume();
             runForMs(10);
             assertThat(leader.getCommandStatuses("A")).containsExactly(CommandStatus.ACKNOWLEDGED);
-            assertThat(leader.getSnapshotReports("A").getLast().snapshot().pendingDevices()).containsExactly("A.Q0");
+            assertThat(leader.getSnapshotReports("A").getLast().snapshot().pendingDevices())
+                    .containsExactly("A.Q0");
             station.sendCommandUpdate("p1", "A.Q0", CommandState.COMMAND_STATE_FINISHED);
             runForMs(10);
-            assertThat(leader.getSnapshotReports("A").getLast().snapshot().pendingDevices()).isEmpty();
+            assertThat(leader.getSnapshotReports("A").getLast().snapshot().pendingDevices())
+                    .isEmpty();
         }
 
         @Test
         void fencesTheOldIncarnationAfterARestore() {
             follower.incarnation = 2;
             follower.term = 1;
-            runUntil(() -> follower.getSnapshotReports("A").stream().anyMatch(report -> report.snapshot().incarnation() == 2));
+            runUntil(() -> follower.getSnapshotReports("A").stream()
+                    .anyMatch(report -> report.snapshot().incarnation() == 2));
             leader.sendMessage(new DeliverCommand(new FieldCommand("p1", 1, "A", "A.Q0", Action.CLOSE, false, 7, 900)));
             runForMs(300);
             assertThat(station.commands).isEmpty();
@@ -236,22 +255,52 @@ class StationLinkTest extends SimulatedGatewayTest {
     @Nested
     class Isolation {
         static Stream<Arguments> createMalformedMessages() {
-            PointUpdates valid = PointUpdates.newBuilder().setFirstSequence(1).addPointIndices(0).addValues(SWITCH_STATE_CLOSED_VALUE).build();
+            PointUpdates valid = PointUpdates.newBuilder()
+                    .setFirstSequence(1)
+                    .addPointIndices(0)
+                    .addValues(SWITCH_STATE_CLOSED_VALUE)
+                    .build();
             Point point = Point.newBuilder().setId("A\nQ0").build();
             return Stream.of(
                     Arguments.of(StationMessage.newBuilder(), "no known body"),
-                    Arguments.of(StationMessage.newBuilder().setUpdates(valid.toBuilder().setFirstSequence(2)), "updates.first_sequence is 2, expected 1"),
-                    Arguments.of(StationMessage.newBuilder().setUpdates(valid.toBuilder().addPointIndices(1)), "2 point_indices but 1 values"),
-                    Arguments.of(StationMessage.newBuilder().setUpdates(valid.toBuilder().addPointIndices(3).addValues(1)), "updates.point_indices is 3, expected 0 to 2"),
-                    Arguments.of(StationMessage.newBuilder().setUpdates(valid.toBuilder().addPointIndices(1).addValues(9)), "switch 'A.Q1' has the value 9"),
-                    Arguments.of(StationMessage.newBuilder().setEcho(ProbeEcho.newBuilder().setProbeId(999)), "echo.probe_id 999 is not outstanding"),
-                    Arguments.of(StationMessage.newBuilder().setEcho(ProbeEcho.newBuilder().setSequence(1)), "echo.sequence is 1, expected 0"),
-                    Arguments.of(StationMessage.newBuilder().setSnapshot(Snapshot.newBuilder().addPoints(point).addPoints(point)), "point 'A?Q0' is declared twice"));
+                    Arguments.of(
+                            StationMessage.newBuilder()
+                                    .setUpdates(valid.toBuilder().setFirstSequence(2)),
+                            "updates.first_sequence is 2, expected 1"),
+                    Arguments.of(
+                            StationMessage.newBuilder()
+                                    .setUpdates(valid.toBuilder().addPointIndices(1)),
+                            "2 point_indices but 1 values"),
+                    Arguments.of(
+                            StationMessage.newBuilder()
+                                    .setUpdates(
+                                            valid.toBuilder().addPointIndices(3).addValues(1)),
+                            "updates.point_indices is 3, expected 0 to 2"),
+                    Arguments.of(
+                            StationMessage.newBuilder()
+                                    .setUpdates(
+                                            valid.toBuilder().addPointIndices(1).addValues(9)),
+                            "switch 'A.Q1' has the value 9"),
+                    Arguments.of(
+                            StationMessage.newBuilder()
+                                    .setEcho(ProbeEcho.newBuilder().setProbeId(999)),
+                            "echo.probe_id 999 is not outstanding"),
+                    Arguments.of(
+                            StationMessage.newBuilder()
+                                    .setEcho(ProbeEcho.newBuilder().setSequence(1)),
+                            "echo.sequence is 1, expected 0"),
+                    Arguments.of(
+                            StationMessage.newBuilder()
+                                    .setSnapshot(Snapshot.newBuilder()
+                                            .addPoints(point)
+                                            .addPoints(point)),
+                            "point 'A?Q0' is declared twice"));
         }
 
         @ParameterizedTest
         @MethodSource("createMalformedMessages")
-        void closesOnlyTheLinkOfAMalformedMessageAndAppliesNoneOfIt(StationMessage.Builder message, String expectedError) {
+        void closesOnlyTheLinkOfAMalformedMessageAndAppliesNoneOfIt(
+                StationMessage.Builder message, String expectedError) {
             runForMs(5);
             station.sendMessage(message);
             runForMs(500);
@@ -293,10 +342,19 @@ class StationLinkTest extends SimulatedGatewayTest {
 
         @Test
         void survivesMutatedFrames() {
-            CommandUpdate.Builder command = CommandUpdate.newBuilder().setSequence(1).setPermitId("p1").setDevice("A.Q0").setState(CommandState.COMMAND_STATE_ACCEPTED);
-            Stream.of(StationMessage.newBuilder().setSnapshot(station.snapshot.setSequence(1).addCommands(command)),
-                            StationMessage.newBuilder().setUpdates(PointUpdates.newBuilder().setFirstSequence(1).addPointIndices(2).addValues(1000)))
-                    .forEach(message -> MutationFuzzer.fuzzDecoder(message.build().toByteArray(), this::sendOnNewLink));
+            CommandUpdate.Builder command = CommandUpdate.newBuilder()
+                    .setPermitId("p1")
+                    .setDevice("A.Q0")
+                    .setState(CommandState.COMMAND_STATE_ACCEPTED);
+            Stream.of(
+                            StationMessage.newBuilder().setSnapshot(station.snapshot.addCommands(command)),
+                            StationMessage.newBuilder()
+                                    .setUpdates(PointUpdates.newBuilder()
+                                            .setFirstSequence(1)
+                                            .addPointIndices(2)
+                                            .addValues(1000)))
+                    .forEach(message ->
+                            MutationFuzzer.fuzzDecoder(message.build().toByteArray(), this::sendOnNewLink));
             assertThat(leader.getAgeMs("B")).isLessThan(250);
         }
 

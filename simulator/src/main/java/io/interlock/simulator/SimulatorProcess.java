@@ -1,5 +1,7 @@
 package io.interlock.simulator;
 
+import io.interlock.iec104.pointlist.PointList;
+import io.interlock.iec104.pointlist.PointListCsv;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.protocol.simulator.ControlMessages.Settings;
 import io.interlock.simulator.SimulatorConfiguration.HostedStation;
@@ -7,6 +9,7 @@ import io.interlock.simulator.control.ControlServer;
 import io.interlock.simulator.grid.Field;
 import io.interlock.simulator.grid.PointCatalog;
 import io.interlock.simulator.grid.StateFile;
+import io.interlock.simulator.iec104.Iec104StationDriver;
 import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.simulator.recording.FieldEvent;
 import io.interlock.simulator.recording.RecordFile;
@@ -22,6 +25,7 @@ import io.interlock.transport.Network;
 import io.interlock.transport.TlsFiles;
 import java.nio.IntBuffer;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -30,6 +34,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,6 +47,7 @@ public final class SimulatorProcess implements AutoCloseable {
     private static final long RECORD_FLUSH_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final SimulatorConfiguration configuration;
+    private final Map<Path, PointList> pointLists = new ConcurrentHashMap<>();
     private final Deque<Runnable> closeActions = new ArrayDeque<>();
     private Consumer<FieldEvent> eventListener = event -> {};
 
@@ -115,7 +121,15 @@ public final class SimulatorProcess implements AutoCloseable {
 
     private Function<Station, StationDriver> createDriverFactory(HostedStation hosted) {
         Network network = NettyNetwork.createWithTls(locateTlsFiles(new Identity(Identity.Role.STATION, hosted.id())));
-        return station -> new ProtobufStationDriver(station, network, hosted.gateways());
+        SimulatorConfiguration.Iec104 iec104 = hosted.iec104();
+        if (iec104 == null) {
+            return station -> new ProtobufStationDriver(station, network, hosted.gateways());
+        }
+        PointList.StationAddresses addresses = pointLists
+                .computeIfAbsent(iec104.pointListFile(), PointListCsv::readFile)
+                .getStation(hosted.id());
+        return station ->
+                new Iec104StationDriver(station, network, iec104.listenAddress(), addresses, InstantSource.system());
     }
 
     private SimulatorEnvironment createEnvironment(String threadName) {

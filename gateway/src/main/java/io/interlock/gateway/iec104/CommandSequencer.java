@@ -65,7 +65,9 @@ final class CommandSequencer {
 
         String detail = "";
         long lastStepMs;
-        boolean hasFailed;
+
+        @Nullable
+        Asdu termination;
 
         Operation(FieldCommand command) {
             this.command = command;
@@ -132,8 +134,8 @@ final class CommandSequencer {
         if (response.cause() == Cause.ACTIVATION_TERMINATION) {
             // The time tag distinguishes this termination from that of an earlier command to the same address.
             for (Operation operation : pendingByDevice.values()) {
-                if (response.isNegative() && object.equals(operation.request)) {
-                    operation.hasFailed = true;
+                if (object.equals(operation.request)) {
+                    operation.termination = response;
                     operation.lastStepMs = nowMs;
                 }
             }
@@ -155,16 +157,20 @@ final class CommandSequencer {
     void resolvePending(IntUnaryOperator rawValueByIndex, long sendTimeMs) {
         for (Operation operation : List.copyOf(pendingByDevice.values())) {
             int position = rawValueByIndex.applyAsInt(operation.pointIndex);
-            if (operation.lastStepMs >= sendTimeMs
-                    || (position != SWITCH_STATE_OPEN_VALUE && position != SWITCH_STATE_CLOSED_VALUE)) {
+            boolean isOpening = operation.command.action() == Action.OPEN;
+            int startPosition = isOpening ? SWITCH_STATE_CLOSED_VALUE : SWITCH_STATE_OPEN_VALUE;
+            int targetPosition = isOpening ? SWITCH_STATE_OPEN_VALUE : SWITCH_STATE_CLOSED_VALUE;
+            Asdu termination = operation.termination;
+            boolean hasFailed = termination != null && termination.isNegative() && position == startPosition;
+            boolean hasFinished = position == targetPosition || (termination != null && !termination.isNegative());
+            if (operation.lastStepMs >= sendTimeMs || !(hasFailed || hasFinished)) {
                 continue;
             }
-            if ((position == SWITCH_STATE_OPEN_VALUE) == (operation.command.action() == Action.OPEN)) {
-                pendingByDevice.remove(operation.command.device());
-                setStatus(operation, CommandStatus.ACKNOWLEDGED, "");
-            } else if (operation.hasFailed) {
-                pendingByDevice.remove(operation.command.device());
+            pendingByDevice.remove(operation.command.device());
+            if (hasFailed) {
                 setStatus(operation, CommandStatus.NOT_EXECUTED, "the station terminated the command without success");
+            } else {
+                setStatus(operation, CommandStatus.ACKNOWLEDGED, "");
             }
         }
     }

@@ -12,7 +12,6 @@ import io.interlock.protocol.station.StationProtocol;
 
 /** Converts the information object of a switch or sensor to a {@link RawValue}. */
 final class ValueDecoder {
-    private static final double NORMALIZED_RANGE = 32_768;
 
     private ValueDecoder() {}
 
@@ -26,7 +25,7 @@ final class ValueDecoder {
             case SINGLE_INVERTED -> object.isOn() ? SWITCH_STATE_OPEN_VALUE : SWITCH_STATE_CLOSED_VALUE;
             case FLOAT -> toVolts(point, Float.intBitsToFloat(object.value()));
             case SCALED -> toVolts(point, (short) object.value());
-            case NORMALIZED -> toVolts(point, (short) object.value() / NORMALIZED_RANGE);
+            case NORMALIZED -> toVolts(point, (short) object.value() / InformationObject.NORMALIZED_RANGE);
             case OVERFLOW ->
                 throw new IllegalArgumentException("point '" + point.point() + "' is not a switch or sensor");
         };

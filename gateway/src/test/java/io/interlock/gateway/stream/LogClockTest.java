@@ -17,7 +17,8 @@ class LogClockTest {
             clock.addSample(logOffsetMs + nowMs - random.nextLong(1000), nowMs * gatewayNsPerMs);
             logOffsetMs += random.nextInt(50) == 0 ? 31_000 : 0;
             long ageMs = random.nextLong(5000);
-            assertThat(logOffsetMs + nowMs - clock.toLogTimeMs((nowMs - ageMs) * gatewayNsPerMs)).isGreaterThanOrEqualTo(ageMs);
+            assertThat(logOffsetMs + nowMs - clock.toLogTimeMs((nowMs - ageMs) * gatewayNsPerMs))
+                    .isGreaterThanOrEqualTo(ageMs);
         }
     }
 }

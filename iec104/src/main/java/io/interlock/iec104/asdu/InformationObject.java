@@ -14,6 +14,9 @@ public record InformationObject(int address, int value, int quality, long timeTa
     public static final int DOUBLE_ON = 2;
     public static final int DOUBLE_INDETERMINATE = 3;
 
+    /** The value of a normalized measurement that would stand for 1. */
+    public static final double NORMALIZED_RANGE = 32_768;
+
     /** The IV bit of a SIQ, DIQ or QDS. */
     public static final int INVALID = 0x80;
 

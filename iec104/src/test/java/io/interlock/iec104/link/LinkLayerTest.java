@@ -26,7 +26,8 @@ class LinkLayerTest {
     private final LinkLayer link = createStartedLink();
 
     private LinkLayer createStartedLink() {
-        LinkLayer started = new LinkLayer(LinkLayer.Role.CONTROLLED, LinkParameters.DEFAULT, frame -> sentFrames.add(HEX.formatHex(frame)), 0);
+        LinkLayer started = new LinkLayer(
+                LinkLayer.Role.CONTROLLED, LinkParameters.DEFAULT, frame -> sentFrames.add(HEX.formatHex(frame)), 0);
         started.receiveFrame(HEX.parseHex("07000000"), 0);
         sentFrames.clear();
         return started;
@@ -48,8 +49,11 @@ class LinkLayerTest {
                 station.sendAsdu(ByteBuffer.allocate(4).putInt(sentCount++).array(), 0);
             } else if (choice == 1 && !toStation.isEmpty()) {
                 station.receiveFrame(toStation.remove(), 0);
-            } else if (!toGateway.isEmpty() ) { byte[] asdu = gateway.receiveFrame(toGateway.remove(), 0); if (asdu != null) {
-                assertThat(ByteBuffer.wrap(asdu).getInt()).isEqualTo(receivedCount++); }
+            } else if (!toGateway.isEmpty()) {
+                byte[] asdu = gateway.receiveFrame(toGateway.remove(), 0);
+                if (asdu != null) {
+                    assertThat(ByteBuffer.wrap(asdu).getInt()).isEqualTo(receivedCount++);
+                }
             }
         }
         assertThat(receivedCount).isGreaterThan(40_000);
@@ -80,7 +84,8 @@ class LinkLayerTest {
     void failsIfAFrameIsNotAcknowledgedWithinT1() {
         link.sendAsdu(new byte[1], 0);
         link.checkTimers(SECONDS.toNanos(14));
-        assertThatThrownBy(() -> link.checkTimers(SECONDS.toNanos(15))).hasMessageContaining("an I-frame was not acknowledged");
+        assertThatThrownBy(() -> link.checkTimers(SECONDS.toNanos(15)))
+                .hasMessageContaining("an I-frame was not acknowledged");
     }
 
     @Test
@@ -89,7 +94,8 @@ class LinkLayerTest {
         link.receiveFrame(HEX.parseHex("83000000"), SECONDS.toNanos(21));
         link.checkTimers(SECONDS.toNanos(41));
         assertThat(sentFrames).containsExactly("43000000", "43000000");
-        assertThatThrownBy(() -> link.checkTimers(SECONDS.toNanos(56))).hasMessageContaining("TESTFR was not acknowledged");
+        assertThatThrownBy(() -> link.checkTimers(SECONDS.toNanos(56)))
+                .hasMessageContaining("TESTFR was not acknowledged");
     }
 
     @Test
@@ -99,18 +105,31 @@ class LinkLayerTest {
         assertThat(sentFrames).doesNotContain("23000000");
         link.receiveFrame(HEX.parseHex("01000200"), 0);
         assertThat(sentFrames).endsWith("23000000");
-        assertThatThrownBy(() -> link.receiveFrame(HEX.parseHex("0000020001"), 0)).hasMessageContaining("STOPPED");
+        assertThatThrownBy(() -> link.receiveFrame(HEX.parseHex("0000020001"), 0))
+                .hasMessageContaining("STOPPED");
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"0100|has 2 bytes", "0200000001|send sequence number is 1, expected 0", "01000200|receive sequence number is 1", "00000000|control field 00000000", "4300000001|control field 43000000", "0b000000|control field 0b000000"})
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "0100|has 2 bytes",
+                "0200000001|send sequence number is 1, expected 0",
+                "01000200|receive sequence number is 1",
+                "00000000|control field 00000000",
+                "4300000001|control field 43000000",
+                "0b000000|control field 0b000000"
+            })
     void rejectsAnInvalidFrame(String hex, String expectedMessage) {
-        assertThatThrownBy(() -> link.receiveFrame(HEX.parseHex(hex), 0)).isInstanceOf(InvalidInputException.class).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> link.receiveFrame(HEX.parseHex(hex), 0))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(expectedMessage);
     }
 
     @ParameterizedTest
     @CsvSource({"000000006401", "01000000", "43000000"})
     void survivesMutatedFrames(String hex) {
-        MutationFuzzer.fuzzDecoder(HEX.parseHex(hex), frame -> createStartedLink().receiveFrame(frame, 0));
+        MutationFuzzer.fuzzDecoder(
+                HEX.parseHex(hex), frame -> createStartedLink().receiveFrame(frame, 0));
     }
 }

@@ -38,9 +38,16 @@ class PointListTest {
     void readsWhatItWrites(
             @ForAll @StringLength(min = 1, max = 6) @Chars({'a', 'é', '=', '-', '\'', '"', ',', ';', '/'}) String id,
             @ForAll @IntRange(min = 1, max = 500_000) int voltsPerUnit) {
-        PointList pointList = new PointList(new LinkedHashMap<>(Map.of(id, new StationAddresses(id, 1, List.of(
-                new PointAddress(id, PointType.SCALED, 1, voltsPerUnit / 1000.0, AsduType.C_DC_TA_1, 0, 0),
-                new PointAddress(id + "2", PointType.SINGLE_INVERTED, 2, 0, AsduType.C_SC_TA_1, 2, 3))))));
+        PointList pointList = new PointList(new LinkedHashMap<>(Map.of(
+                id,
+                new StationAddresses(
+                        id,
+                        1,
+                        List.of(
+                                new PointAddress(
+                                        id, PointType.SCALED, 1, voltsPerUnit / 1000.0, AsduType.C_DC_TA_1, 0, 0),
+                                new PointAddress(
+                                        id + "2", PointType.SINGLE_INVERTED, 2, 0, AsduType.C_SC_TA_1, 2, 3))))));
         byte[] table = PointListCsv.formatTable(pointList);
         assertThat(PointListCsv.parseTable(table)).isEqualTo(pointList);
         assertThat(new String(table, UTF_8)).doesNotContainPattern("\n\"?[=-]");
@@ -56,9 +63,10 @@ class PointListTest {
                 ;;;;;;\r
                 1002;5;A;Q0;31;;\r
                 """);
-        assertThat(pointList.getStation("A").points()).containsExactly(
-                new PointAddress("VT", PointType.FLOAT, 1001, 0.001, AsduType.C_DC_TA_1, 0, 0),
-                new PointAddress("Q0", PointType.DOUBLE, 1002, 0, AsduType.C_DC_TA_1, 0, 0));
+        assertThat(pointList.getStation("A").points())
+                .containsExactly(
+                        new PointAddress("VT", PointType.FLOAT, 1001, 0.001, AsduType.C_DC_TA_1, 0, 0),
+                        new PointAddress("Q0", PointType.DOUBLE, 1002, 0, AsduType.C_DC_TA_1, 0, 0));
     }
 
     @ParameterizedTest
@@ -77,7 +85,10 @@ class PointListTest {
             A,VT,float,5,2,1,7      | an empty cell for type float
             """)
     void namesTheLineAndCauseOfAnError(String row, String expectedMessage) {
-        assertThatThrownBy(() -> parseText(TABLE + row)).isInstanceOf(InvalidInputException.class).hasMessageStartingWith("line 3: ").hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> parseText(TABLE + row))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageStartingWith("line 3: ")
+                .hasMessageContaining(expectedMessage);
     }
 
     @Test
@@ -91,11 +102,15 @@ class PointListTest {
         PointList generated = PointListGenerator.generatePointList(model);
         assertThat(PointListValidator.validatePointList(generated, model)).isEmpty();
         String edited = new String(PointListCsv.formatTable(generated), UTF_8)
-                .replace("S1.132.L1.Q9,", "S1.132.L1.Q99,").replace("S1.132.L1.VT,float", "S1.132.L1.VT,double") + "X,Q0,double,1,1\n";
-        assertThat(PointListValidator.validatePointList(parseText(edited), model)).extracting(Finding::message).containsExactlyInAnyOrder(
-                "point 'S1.132.L1.Q99' of station 'S1' is not a switch or sensor of that station in the model",
-                "point 'S1.132.L1.Q9' of station 'S1' has no row, so it is always unknown",
-                "point 'S1.132.L1.VT' of station 'S1' has type double, but is a sensor in the model",
-                "station 'X' is not in the model, or has no point there");
+                        .replace("S1.132.L1.Q9,", "S1.132.L1.Q99,")
+                        .replace("S1.132.L1.VT,float", "S1.132.L1.VT,double")
+                + "X,Q0,double,1,1\n";
+        assertThat(PointListValidator.validatePointList(parseText(edited), model))
+                .extracting(Finding::message)
+                .containsExactlyInAnyOrder(
+                        "point 'S1.132.L1.Q99' of station 'S1' is not a switch or sensor of that station in the model",
+                        "point 'S1.132.L1.Q9' of station 'S1' has no row, so it is always unknown",
+                        "point 'S1.132.L1.VT' of station 'S1' has type double, but is a sensor in the model",
+                        "station 'X' is not in the model, or has no point there");
     }
 }

@@ -84,8 +84,16 @@ final class CommandResponder {
         }
     }
 
+    private boolean isTimeTagCurrent(InformationObject object) {
+        return TimeTag.decodeInstant(object.timeTag(), ZoneOffset.UTC)
+                .filter(time ->
+                        Duration.between(time, wallClock.instant()).abs().compareTo(MAX_TIME_TAG_DEVIATION) <= 0)
+                .isPresent();
+    }
+
     private void answerSelect(Selection requested, Asdu request) {
-        boolean isAccepted = selection == null && !request.isTest()
+        boolean isAccepted = selection == null
+                && !request.isTest()
                 && (requested.state() == InformationObject.encodeCommandState(request.type(), true)
                         || requested.state() == InformationObject.encodeCommandState(request.type(), false));
         if (isAccepted) {
@@ -103,13 +111,19 @@ final class CommandResponder {
         cancelSelection(connection);
         connection.sendReply(request, Cause.ACTIVATION_CONFIRMATION, !isAccepted);
         station.recordEvent(new FieldEvent.CommandReceived(
-                station.getId(), connection.getGatewayId(), operationId, point.point(), isClose, isAccepted ? "ACCEPTED" : "NOT_EXECUTED"));
+                station.getId(),
+                connection.getGatewayId(),
+                operationId,
+                point.point(),
+                isClose,
+                isAccepted ? "ACCEPTED" : "NOT_EXECUTED"));
         if (isAccepted) {
             operationsById.put(operationId, new Operation(connection, request));
             if (operationsById.size() > MAX_UNTERMINATED_OPERATIONS) {
                 operationsById.pollFirstEntry();
             }
-            station.operateDevice(operationId, point.point(), isClose, isClose && requested.address() == point.synchronizeAddress());
+            station.operateDevice(
+                    operationId, point.point(), isClose, isClose && requested.address() == point.synchronizeAddress());
         }
     }
 }

@@ -119,7 +119,8 @@ final class GatewayConnection implements ConnectionHandler {
             sendReply(request, Cause.ACTIVATION_TERMINATION, false);
             if (connection != null) {
                 // Recorded when the reply is queued, which can precede its transmission.
-                station.recordEvent(new FieldEvent.EchoSent(station.getId(), gatewayId, ++interrogationCount, 0, getTimeNs() - arrivalTimeNs));
+                station.recordEvent(new FieldEvent.EchoSent(
+                        station.getId(), gatewayId, ++interrogationCount, 0, getTimeNs() - arrivalTimeNs));
             }
         });
     }

@@ -31,16 +31,27 @@ public final class Iec104StationDriver implements StationDriver {
     private final Cancellable listener;
     private boolean isClosed;
 
-    public Iec104StationDriver(Station station, Network network, String listenAddress, StationAddresses addresses, InstantSource wallClock) {
+    public Iec104StationDriver(
+            Station station,
+            Network network,
+            String listenAddress,
+            StationAddresses addresses,
+            InstantSource wallClock) {
         this.station = station;
         this.commonAddress = addresses.commonAddress();
         this.wallClock = wallClock;
         Map<String, PointAddress> addressesById = addresses.points().stream()
                 .filter(point -> point.type() != PointType.OVERFLOW)
                 .collect(Collectors.toMap(PointAddress::point, Function.identity()));
-        addressesByIndex = station.getPoints().stream().map(point -> addressesById.get(point.id())).toArray(PointAddress[]::new);
+        addressesByIndex = station.getPoints().stream()
+                .map(point -> addressesById.get(point.id()))
+                .toArray(PointAddress[]::new);
         commands = new CommandResponder(station, addresses, wallClock);
-        listener = network.listen(station.getLoop(), listenAddress, LinkLayer.FRAMING, () -> new GatewayConnection(station, this, commands));
+        listener = network.listen(
+                station.getLoop(),
+                listenAddress,
+                LinkLayer.FRAMING,
+                () -> new GatewayConnection(station, this, commands));
     }
 
     @Override
@@ -99,7 +110,8 @@ public final class Iec104StationDriver implements StationDriver {
         for (int index = 0; index < addressesByIndex.length; index++) {
             PointAddress point = addressesByIndex[index];
             if (point != null) {
-                reply.addObject(point.type().getUntaggedType(), ValueEncoder.encodeValue(point, station.getValue(index), 0));
+                reply.addObject(
+                        point.type().getUntaggedType(), ValueEncoder.encodeValue(point, station.getValue(index), 0));
             }
         }
         return reply.drainAsdus(Cause.INTERROGATED, commonAddress);
