@@ -180,12 +180,15 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
         return version == null ? null : getEntry(Keys.readNumber(version, 0));
     }
 
-    private StoredEntry getEntry(long networkVersion) {
+    public @Nullable StoredEntry findEntry(long networkVersion) {
         byte[] key = Keys.ENTRY.createKey(networkVersion);
-        return StoredEntry.fromRow(new Row(
-                key,
-                Objects.requireNonNull(
-                        store.get(key), () -> "the archive lacks indexed network version " + networkVersion)));
+        byte[] value = store.get(key);
+        return value == null ? null : StoredEntry.fromRow(new Row(key, value));
+    }
+
+    private StoredEntry getEntry(long networkVersion) {
+        return Objects.requireNonNull(
+                findEntry(networkVersion), () -> "the archive lacks indexed network version " + networkVersion);
     }
 
     /** Makes all appended entries durable. The log must not be compacted past them before this returns. */

@@ -1,6 +1,7 @@
 package io.interlock.cli;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.deployment.ChildProcess;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class Main {
                 Runtime.getRuntime().halt(EXIT_INTERNAL_ERROR);
             }
         });
+        ChildProcess.exitWithParent();
         System.exit(createCommandLine(arguments).execute(arguments));
     }
 

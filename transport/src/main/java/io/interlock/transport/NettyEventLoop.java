@@ -1,8 +1,9 @@
 package io.interlock.transport;
 
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -13,14 +14,21 @@ import java.util.function.Supplier;
  * an exception from a task; here it goes to the thread's uncaught exception handler. A closed loop drops new tasks.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
+    /** Netty's default lets queued tasks run for a second before it polls the sockets. */
+    private static final long TASK_QUANTUM_MS = 1;
+
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final io.netty.channel.EventLoop delegate;
 
     public NettyEventLoop(String threadName) {
-        delegate = new MultiThreadIoEventLoopGroup(
-                        1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory())
-                .next();
+        delegate = new SingleThreadIoEventLoop(
+                null,
+                new DefaultThreadFactory(threadName, true),
+                NioIoHandler.newFactory(),
+                Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                TASK_QUANTUM_MS);
     }
 
     io.netty.channel.EventLoop getDelegate() {

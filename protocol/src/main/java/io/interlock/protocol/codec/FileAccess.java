@@ -69,7 +69,18 @@ public final class FileAccess {
         }
     }
 
-    private static String describeError(IOException error) {
+    /** Deletes {@code directory} with its content. Symbolic links are not followed. */
+    public static void deleteRecursively(Path directory) {
+        try (var paths = Files.walk(directory)) {
+            for (Path path : paths.toList().reversed()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new InvalidInputException("cannot delete " + directory + ": " + describeError(e), e);
+        }
+    }
+
+    public static String describeError(IOException error) {
         return switch (error) {
             case NoSuchFileException e -> "no such file or directory";
             case AccessDeniedException e -> "permission denied";

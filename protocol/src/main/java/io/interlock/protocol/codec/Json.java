@@ -74,6 +74,11 @@ public final class Json {
         FileAccess.writeAtomically(file, (format(value) + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
+    /** As {@link #write(Path, Object)}, for a file that only its owner may read. */
+    public static void writeSecret(Path file, Object value) {
+        FileAccess.writeSecret(file, (format(value) + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
     /** Returns the indented form of {@code value}. */
     public static String format(Object value) {
         return new String(serialize(MAPPER.writerWithDefaultPrettyPrinter(), value), StandardCharsets.UTF_8);

@@ -1,0 +1,101 @@
+package io.interlock.archive.audit;
+
+import io.interlock.archive.Archive;
+import io.interlock.archive.ArchiveEntry;
+import io.interlock.archive.History;
+import io.interlock.archive.StoredEntry;
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.Decision;
+import io.interlock.core.state.DecisionVerifier;
+import io.interlock.core.state.Effects;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Checks the hash chain, decides each decision again at its version, and compares the archive with the replay. */
+public final class ArchiveAuditor implements HistoryReplayer.Visitor {
+    private static final int MAX_LISTED_MISMATCHES = 100;
+
+    private final Archive archive;
+    private final List<String> mismatches = new ArrayList<>();
+    private final List<String> restores = new ArrayList<>();
+    private long mismatchCount;
+    private long decisionCount;
+    private long replayedDecisionCount;
+    private long pendingEntryCount;
+
+    private ArchiveAuditor(Archive archive) {
+        this.archive = archive;
+    }
+
+    public static AuditReport auditArchive(Archive archive, History history) {
+        return new ArchiveAuditor(archive).createReport(history);
+    }
+
+    private AuditReport createReport(History history) {
+        String lastHash = null;
+        try {
+            lastHash = archive.verifyHashChain();
+            archive.scanEntries(0, this::countEntry);
+            HistoryReplayer.replayHistory(history, 0, this);
+        } catch (InvalidInputException e) {
+            addMismatch(String.valueOf(e.getMessage()));
+        }
+        return new AuditReport(
+                archive.getLastVersion(),
+                lastHash,
+                decisionCount,
+                replayedDecisionCount,
+                pendingEntryCount,
+                restores,
+                mismatchCount,
+                mismatches);
+    }
+
+    private boolean countEntry(StoredEntry stored) {
+        ArchiveEntry entry = stored.decodeEntry();
+        decisionCount += countDecisions(entry);
+        if (entry.restore() != null) {
+            restores.add("network version " + entry.networkVersion() + ": "
+                    + entry.restore().description());
+        }
+        return true;
+    }
+
+    @Override
+    public boolean visitEntry(InterlockState predecessor, LogEntry entry) {
+        String mismatch = DecisionVerifier.findMismatch(predecessor, entry);
+        if (mismatch != null) {
+            addMismatch(mismatch);
+        }
+        return true;
+    }
+
+    @Override
+    public void visitEffects(LogEntry entry, Effects effects) {
+        long version = entry.predecessorVersion() + 1;
+        ArchiveEntry expected = ArchiveEntry.create(entry, effects);
+        StoredEntry stored = archive.findEntry(version);
+        if (!effects.applied()) {
+            addMismatch("the log entry of network version " + version + " does not apply to its predecessor");
+        } else if (version > archive.getLastVersion()) {
+            pendingEntryCount += expected == null ? 0 : 1;
+        } else if (!Objects.equals(expected, stored == null ? null : stored.decodeEntry())) {
+            addMismatch("the archive differs from the log at network version " + version);
+        } else if (expected != null) {
+            replayedDecisionCount += countDecisions(expected);
+        }
+    }
+
+    private static long countDecisions(ArchiveEntry entry) {
+        return entry.listResources().stream().filter(Decision.class::isInstance).count();
+    }
+
+    private void addMismatch(String description) {
+        if (mismatchCount++ < MAX_LISTED_MISMATCHES) {
+            mismatches.add(description);
+        }
+    }
+}

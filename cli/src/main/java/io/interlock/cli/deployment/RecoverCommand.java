@@ -1,0 +1,42 @@
+package io.interlock.cli.deployment;
+
+import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
+import io.interlock.core.InvalidInputException;
+import io.interlock.deployment.ClusterRecovery;
+import io.interlock.protocol.codec.Json;
+import io.interlock.server.process.ReplicaConfiguration;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code interlock recover}. */
+@AutoService(Subcommand.class)
+@Command(
+        name = "recover",
+        description = "Force one stopped replica to continue without the others, as a new incarnation.")
+public final class RecoverCommand implements Subcommand {
+    @Option(
+            names = "--config",
+            required = true,
+            paramLabel = "FILE",
+            description = "The configuration of the surviving replica.")
+    Path configurationFile;
+
+    @Option(
+            names = "--accept-data-loss",
+            description = "Confirms that decisions which only other replicas hold are lost.")
+    boolean isConfirmed;
+
+    @Override
+    public Integer call() {
+        if (!isConfirmed) {
+            throw new InvalidInputException(
+                    "decisions that only other replicas hold would be lost; stop all replicas, then pass --accept-data-loss");
+        }
+        long incarnation = ClusterRecovery.forceRecovery(Json.read(configurationFile, ReplicaConfiguration.class));
+        System.out.println("Recovered as incarnation " + incarnation
+                + ". Start this replica, then the others with empty data directories.");
+        return 0;
+    }
+}

@@ -1,0 +1,53 @@
+package io.interlock.cli.deployment;
+
+import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
+import io.interlock.client.ClusterFile;
+import io.interlock.deployment.LocalCluster;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code interlock up}. */
+@AutoService(Subcommand.class)
+@Command(name = "up", description = "Run a cluster and a simulated field on this machine until interrupted.")
+public final class UpCommand implements Subcommand {
+    @Option(names = "--model", required = true, paramLabel = "FILE", description = "Network model.")
+    Path modelFile;
+
+    @Option(
+            names = "--directory",
+            required = true,
+            paramLabel = "DIRECTORY",
+            description = "Data and logs. An existing cluster in it is resumed.")
+    Path directory;
+
+    @Option(
+            names = "--update-rate",
+            paramLabel = "N",
+            description = "Total of voltage noise and position refreshes per second. Default: 0.")
+    int updateRate;
+
+    @Option(
+            names = "--manual-field",
+            description = "Positions and voltages change only through the simulator's control API.")
+    boolean isManualField;
+
+    @Mixin
+    LocalClusterMixin cluster = new LocalClusterMixin();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        try (LocalCluster running = LocalCluster.start(cluster.createOptions(modelFile, directory)
+                .withUpdateRate(updateRate)
+                .withManualField(isManualField))) {
+            System.out.println("The cluster is ready. Press Ctrl-C to stop it.");
+            System.out.println("Console and API: "
+                    + String.join(" ", running.getClusterFile().getReplicaUrls()));
+            System.out.println("Tokens: " + directory.resolve(ClusterFile.FILE_NAME));
+            Thread.currentThread().join();
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,2 @@
+/** Commands that create, start and restore clusters. */
+package io.interlock.cli.deployment;

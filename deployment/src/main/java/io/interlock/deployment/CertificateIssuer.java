@@ -1,0 +1,58 @@
+package io.interlock.deployment;
+
+import io.interlock.protocol.codec.FileAccess;
+import io.interlock.transport.CertificateAuthority;
+import io.interlock.transport.CertificateAuthority.Credentials;
+import io.interlock.transport.Identity;
+import io.interlock.transport.TlsFiles;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Keeps the cluster's certificate authority in a directory, and writes the TLS files of processes and stations. */
+public final class CertificateIssuer {
+    static final String CERTIFICATE_FILE_NAME = "ca.pem";
+    private static final String KEY_FILE_NAME = "ca.key";
+    private static final int MAX_PEM_BYTES = 1 << 20;
+
+    private final CertificateAuthority authority;
+
+    private CertificateIssuer(CertificateAuthority authority) {
+        this.authority = authority;
+    }
+
+    static CertificateIssuer create(Path authorityDirectory) {
+        CertificateAuthority authority = CertificateAuthority.generate();
+        writeCredentials(
+                authority.getCredentials(),
+                authorityDirectory.resolve(CERTIFICATE_FILE_NAME),
+                authorityDirectory.resolve(KEY_FILE_NAME));
+        return new CertificateIssuer(authority);
+    }
+
+    public static CertificateIssuer open(Path authorityDirectory) {
+        return new CertificateIssuer(new CertificateAuthority(new Credentials(
+                readPem(authorityDirectory.resolve(CERTIFICATE_FILE_NAME)),
+                readPem(authorityDirectory.resolve(KEY_FILE_NAME)))));
+    }
+
+    /** Writes the authority's certificate, and a certificate and key for each identity, valid for HTTPS on {@code hosts}. */
+    public void writeTlsFiles(Path tlsDirectory, List<Identity> identities, List<String> hosts) {
+        FileAccess.writeAtomically(
+                tlsDirectory.resolve(CERTIFICATE_FILE_NAME),
+                authority.getCredentials().certificatePem().getBytes(StandardCharsets.US_ASCII));
+        identities.parallelStream().forEach(identity -> {
+            TlsFiles files = TlsFiles.locate(tlsDirectory, identity);
+            writeCredentials(authority.issueCertificate(identity, hosts), files.certificate(), files.privateKey());
+        });
+    }
+
+    private static void writeCredentials(Credentials credentials, Path certificateFile, Path keyFile) {
+        FileAccess.writeSecret(keyFile, credentials.privateKeyPem().getBytes(StandardCharsets.US_ASCII));
+        FileAccess.writeAtomically(certificateFile, credentials.certificatePem().getBytes(StandardCharsets.US_ASCII));
+    }
+
+    private static String readPem(Path file) {
+        return new String(FileAccess.readBytes(file, MAX_PEM_BYTES), StandardCharsets.US_ASCII);
+    }
+}

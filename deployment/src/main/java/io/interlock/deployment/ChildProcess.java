@@ -1,0 +1,108 @@
+package io.interlock.deployment;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One {@code interlock} service in its own JVM. It ends by itself if this JVM dies. */
+public final class ChildProcess {
+    private static final String SUPERVISED_PROPERTY = "interlock.supervised";
+    private static final String MAIN_CLASS = "io.interlock.cli.Main";
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(4);
+    private static final int LOG_TAIL_LINE_COUNT = 15;
+
+    private final ProcessBuilder builder;
+    private final Path logFile;
+    private volatile Process process;
+
+    ChildProcess(String command, Path configurationFile, Path logFile, String classPath) {
+        this.logFile = logFile;
+        builder = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "@" + JvmOptions.locate(configurationFile),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-D" + SUPERVISED_PROPERTY + "=true",
+                        MAIN_CLASS,
+                        command,
+                        "--config",
+                        configurationFile.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+        builder.environment().put("CLASSPATH", classPath);
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+        process = launchProcess();
+    }
+
+    /** In a child JVM, exits when the parent's end of standard input closes. Does nothing in any other JVM. */
+    public static void exitWithParent() {
+        if (Boolean.getBoolean(SUPERVISED_PROPERTY)) {
+            Thread.ofPlatform().name("parent-watcher").daemon().start(() -> {
+                try {
+                    System.in.readAllBytes();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                System.exit(0);
+            });
+        }
+    }
+
+    private Process launchProcess() {
+        try {
+            Files.createDirectories(logFile.toAbsolutePath().getParent());
+            return builder.start();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot start " + builder.command() + ": " + e.getMessage(), e);
+        }
+    }
+
+    public long getPid() {
+        return process.pid();
+    }
+
+    public boolean isAlive() {
+        return process.isAlive();
+    }
+
+    public Path getLogFile() {
+        return logFile;
+    }
+
+    /** Sends SIGKILL, and waits for the exit. */
+    public void kill() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    /** Sends SIGTERM, and SIGKILL after a timeout. The result completes on exit. */
+    public CompletableFuture<?> stop() {
+        Process stopping = process;
+        stopping.toHandle().destroy();
+        return stopping.onExit()
+                .completeOnTimeout(stopping, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .thenCompose(ignored -> stopping.destroyForcibly().onExit());
+    }
+
+    /** Starts the process again with the same configuration, killing it first if it still runs. */
+    public void restart() {
+        kill();
+        process = launchProcess();
+    }
+
+    String readLogTail() {
+        try {
+            List<String> lines = new String(Files.readAllBytes(logFile), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.startsWith("\t"))
+                    .toList();
+            return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

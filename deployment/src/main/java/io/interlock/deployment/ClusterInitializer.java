@@ -1,0 +1,125 @@
+package io.interlock.deployment;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.deployment.Deployment.Host;
+import io.interlock.gateway.GatewayConfiguration;
+import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.codec.ModelFiles;
+import io.interlock.server.http.HttpSettings;
+import io.interlock.server.process.ClusterBootstrap;
+import io.interlock.server.process.ReplicaConfiguration;
+import io.interlock.simulator.SimulatorConfiguration;
+import io.interlock.transport.Identity;
+import io.interlock.transport.TlsFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Writes the certificates, configuration files and initial replica data of a new cluster. */
+public final class ClusterInitializer {
+    static final Path TLS_DIRECTORY = Path.of("tls");
+
+    private final DeploymentDirectory directory;
+    private final Deployment deployment;
+    private final ModelDefinition model;
+
+    public ClusterInitializer(DeploymentDirectory directory, Deployment deployment, ModelDefinition model) {
+        this.directory = directory;
+        this.deployment = deployment;
+        this.model = model;
+    }
+
+    /** Validates the input before it writes anything, and writes {@code deployment.json} last. */
+    public void initializeCluster(RuleModes rules, InitialUsers users) {
+        if (Files.exists(directory.getDeploymentFile()) || Files.exists(directory.getAuthorityDirectory())) {
+            throw new InvalidInputException(
+                    directory.root() + " already holds the files of a cluster; use a new directory");
+        }
+        rules.validateScopes(GridModel.compile(model));
+        CertificateIssuer issuer = CertificateIssuer.create(directory.getAuthorityDirectory());
+        deployment.replicas().forEach(replica -> writeReplica(replica, issuer));
+        deployment.gateways().forEach(gateway -> writeGateway(gateway, issuer));
+        writeField(issuer);
+        Json.writeSecret(directory.getTokenFile(), users.createTokenFile());
+        ClusterBootstrap.initialize(directory.readReplicaConfigurations(deployment), model, rules, users.getAccounts());
+        Json.write(directory.getDeploymentFile(), deployment);
+    }
+
+    private void writeReplica(Host replica, CertificateIssuer issuer) {
+        Identity identity = new Identity(Identity.Role.REPLICA, replica.id());
+        TlsFiles tls = TlsFiles.locate(TLS_DIRECTORY, identity);
+        List<String> urls =
+                deployment.replicas().stream().map(deployment::getUrl).toList();
+        HttpSettings http = deployment.https()
+                ? new HttpSettings(replica.getHttpAddress(), tls.certificate(), tls.privateKey(), urls, null)
+                : HttpSettings.createPlain(replica.getHttpAddress(), urls);
+        ReplicaConfiguration configuration = new ReplicaConfiguration(
+                replica.id(),
+                Path.of("data"),
+                TLS_DIRECTORY,
+                mapAddresses(Host::getPeerAddress),
+                replica.getLinkAddress(),
+                http,
+                null,
+                deployment.leaderTimeoutMs(),
+                null,
+                null,
+                null,
+                null,
+                null);
+        Path file = directory.getReplicaFile(replica);
+        Json.write(file, configuration);
+        JvmOptions.writeForService(file, model);
+        issuer.writeTlsFiles(file.resolveSibling(TLS_DIRECTORY), List.of(identity), List.of(replica.hostName()));
+    }
+
+    private void writeGateway(Host gateway, CertificateIssuer issuer) {
+        Path file = directory.getGatewayFile(gateway);
+        Json.write(
+                file,
+                new GatewayConfiguration(
+                        gateway.id(),
+                        TLS_DIRECTORY,
+                        gateway.getLinkAddress(),
+                        mapAddresses(Host::getLinkAddress),
+                        gateway.getHttpAddress(),
+                        null,
+                        null));
+        JvmOptions.writeForService(file, model);
+        issuer.writeTlsFiles(
+                file.resolveSibling(TLS_DIRECTORY),
+                List.of(new Identity(Identity.Role.GATEWAY, gateway.id())),
+                List.of(gateway.hostName()));
+    }
+
+    private void writeField(CertificateIssuer issuer) {
+        Path tlsDirectory = directory.getFieldDirectory().resolve(TLS_DIRECTORY);
+        ModelFiles.write(directory.getModelFile(), model);
+        Json.write(
+                directory.getFieldDirectory().resolve("station-gateways.json"),
+                SimulatedField.assignGateways(deployment, model));
+        issuer.writeTlsFiles(
+                tlsDirectory,
+                model.stations().stream()
+                        .map(station -> new Identity(Identity.Role.STATION, station.id()))
+                        .toList(),
+                List.of());
+        if (deployment.simulator() != null) {
+            issuer.writeTlsFiles(
+                    tlsDirectory,
+                    List.of(SimulatorConfiguration.IDENTITY),
+                    List.of(deployment.simulator().hostName()));
+        }
+    }
+
+    private Map<String, String> mapAddresses(Function<Host, String> addressGetter) {
+        return new TreeMap<>(deployment.replicas().stream().collect(Collectors.toMap(Host::id, addressGetter)));
+    }
+}

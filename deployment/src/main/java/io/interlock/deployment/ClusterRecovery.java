@@ -1,0 +1,65 @@
+package io.interlock.deployment;
+
+import io.interlock.archive.Archive;
+import io.interlock.archive.BackupFile;
+import io.interlock.archive.store.RocksDbStore;
+import io.interlock.core.InvalidInputException;
+import io.interlock.protocol.codec.FileAccess;
+import io.interlock.replication.ReplicatedLogs;
+import io.interlock.server.process.ReplicaConfiguration;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Starts a new cluster incarnation when the majority's disks are lost. The incarnation is the wall time, because a
+ * counter in the restored data would repeat when one backup is restored twice. Stations refuse an older incarnation,
+ * so a wrong clock keeps them unknown instead of reviving a command.
+ */
+public final class ClusterRecovery {
+    private ClusterRecovery() {}
+
+    /** Creates the data directory of each of {@code replicas} from {@code backupFile}, and returns the incarnation. */
+    public static long restoreBackup(Path backupFile, List<ReplicaConfiguration> replicas) {
+        List<String> ids =
+                replicas.stream().map(ReplicaConfiguration::id).sorted().toList();
+        for (ReplicaConfiguration replica : replicas) {
+            if (!ids.equals(List.copyOf(replica.peers().keySet()))) {
+                throw new InvalidInputException(
+                        "the peers of %s are %s, but the configuration files are those of %s; restore all replicas in one command"
+                                .formatted(replica.id(), replica.peers().keySet(), ids));
+            }
+            if (Files.exists(replica.dataDirectory())) {
+                throw new InvalidInputException(replica.dataDirectory()
+                        + " exists; move it away first, because it may hold newer decisions than the backup");
+            }
+        }
+        long incarnation = System.currentTimeMillis();
+        for (ReplicaConfiguration replica : replicas) {
+            byte[] snapshot = restoreArchive(backupFile, replica.dataDirectory());
+            ReplicatedLogs.bootstrap(replica.createLogStorage(), replica.id(), incarnation, replica.peers(), snapshot);
+        }
+        return incarnation;
+    }
+
+    /** Makes the stopped {@code replica} the only member, and returns the incarnation. */
+    public static long forceRecovery(ReplicaConfiguration replica) {
+        long incarnation = System.currentTimeMillis();
+        ReplicatedLogs.forceRecovery(replica.createLogStorage(), incarnation);
+        return incarnation;
+    }
+
+    private static byte[] restoreArchive(Path backupFile, Path dataDirectory) {
+        try (InputStream input = Files.newInputStream(backupFile);
+                Archive archive = new Archive(RocksDbStore.open(dataDirectory.resolve(Archive.DIRECTORY_NAME)))) {
+            return BackupFile.read(input, archive);
+        } catch (IOException e) {
+            throw new InvalidInputException("cannot read " + backupFile + ": " + FileAccess.describeError(e), e);
+        } catch (InvalidInputException e) {
+            FileAccess.deleteRecursively(dataDirectory);
+            throw e;
+        }
+    }
+}

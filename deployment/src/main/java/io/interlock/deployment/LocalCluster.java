@@ -1,0 +1,155 @@
+package io.interlock.deployment;
+
+import io.interlock.client.ClientSettings;
+import io.interlock.client.ClusterFile;
+import io.interlock.client.InterlockClient;
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.codec.ModelFiles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/** Replicas, gateways and simulated stations as child processes on loopback ports. A child that dies stays down. */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final LocalClusterOptions options;
+    private final DeploymentDirectory directory;
+    private final PortAllocator ports;
+    private final SimulatedField field;
+    private final Map<String, ChildProcess> processes = new LinkedHashMap<>();
+    private boolean isClosed;
+
+    private LocalCluster(LocalClusterOptions options, PortAllocator ports) {
+        this.options = options;
+        this.ports = ports;
+        directory = new DeploymentDirectory(options.directory);
+        ModelDefinition model = ModelFiles.read(options.modelFile);
+        List<Integer> iec104Ports = Stream.generate(() -> ports.allocatePorts(1))
+                .limit(Math.clamp(
+                        options.iec104StationCount, 0, model.stations().size()))
+                .toList();
+        var fieldSettings = new SimulatedField.Settings(
+                options.updateRate,
+                options.stationsPerProcess,
+                options.isManualField,
+                iec104Ports,
+                options.isFieldRecorded);
+        Deployment deployment = LocalDeployment.openDeployment(directory, model, options, ports);
+        deleteClusterFile();
+        field = new SimulatedField(directory, deployment, model);
+        Map<String, Path> simulatorFiles = field.writeConfigurations(fieldSettings);
+        options.configurationEditor.accept(directory);
+        deployment.replicas().forEach(host -> startChild(host.id(), "replica", directory.getReplicaFile(host)));
+        deployment.gateways().forEach(host -> startChild(host.id(), "gateway", directory.getGatewayFile(host)));
+        simulatorFiles.forEach((name, file) -> startChild(name, "simulate", file));
+    }
+
+    /** Returns once every replica is ready, all stations are fresh and {@code cluster.json} is written. */
+    public static LocalCluster start(LocalClusterOptions options) {
+        PortAllocator ports = new PortAllocator();
+        Runnable cleanup = ports::close;
+        try {
+            LocalCluster cluster = new LocalCluster(options, ports);
+            cleanup = cluster::close;
+            Runtime.getRuntime().addShutdownHook(new Thread(cleanup, "cluster-shutdown"));
+            cluster.getClusterFile().replicas().forEach(replica -> cluster.waitUntilReady(replica.id()));
+            Json.writeSecret(options.directory.resolve(ClusterFile.FILE_NAME), cluster.getClusterFile());
+            return cluster;
+        } catch (RuntimeException e) {
+            cleanup.run();
+            throw e;
+        }
+    }
+
+    private void startChild(String name, String command, Path configurationFile) {
+        processes.put(
+                name,
+                new ChildProcess(
+                        command,
+                        configurationFile,
+                        options.directory.resolve("logs").resolve(name + ".log"),
+                        options.classPath));
+    }
+
+    /** Waits until replica {@code replicaId} is ready and sees all stations fresh. Fails if a process exits meanwhile. */
+    public void waitUntilReady(String replicaId) {
+        ClusterFile clusterFile = getClusterFile();
+        List<String> urls = clusterFile.replicas().stream()
+                .filter(replica -> replica.id().equals(replicaId))
+                .map(ClusterFile.Replica::url)
+                .toList();
+        long startNs = System.nanoTime();
+        try (InterlockClient client = InterlockClient.connect(
+                ClientSettings.of(urls, ClientSettings.of(clusterFile).caCertificate())
+                        .withTimeoutMs(1_000))) {
+            while (true) {
+                String problem = client.openSession(clusterFile.getToken("supervisor1"))
+                        .getStatus()
+                        .thenApply(status -> status.ready() && status.freshStationCount() == status.stationCount()
+                                ? ""
+                                : "%d of %d stations are fresh. %s"
+                                        .formatted(status.freshStationCount(), status.stationCount(), status.detail()))
+                        .exceptionally(Throwable::toString)
+                        .join();
+                if (problem.isEmpty()) {
+                    return;
+                }
+                processes.forEach(LocalCluster::checkAlive);
+                if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
+                    throw new InvalidInputException(
+                            "%s is not ready after %d s: %s".formatted(replicaId, START_TIMEOUT.toSeconds(), problem));
+                }
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            }
+        }
+    }
+
+    private static void checkAlive(String name, ChildProcess process) {
+        if (!process.isAlive()) {
+            throw new InvalidInputException(
+                    "%s has exited. The end of %s:\n%s".formatted(name, process.getLogFile(), process.readLogTail()));
+        }
+    }
+
+    public DeploymentDirectory getDirectory() {
+        return directory;
+    }
+
+    public ClusterFile getClusterFile() {
+        return field.createClusterFile(name -> getProcess(name).getPid());
+    }
+
+    /** Returns the processes by name: {@code r1}, {@code g1}, {@code simulator}, {@code stations1} and so on. */
+    public Map<String, ChildProcess> getProcesses() {
+        return Collections.unmodifiableMap(processes);
+    }
+
+    public ChildProcess getProcess(String name) {
+        return Objects.requireNonNull(processes.get(name), () -> "no process named " + name);
+    }
+
+    private void deleteClusterFile() {
+        options.directory.resolve(ClusterFile.FILE_NAME).toFile().delete();
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!isClosed) {
+            isClosed = true;
+            deleteClusterFile();
+            processes.values().stream().map(ChildProcess::stop).toList().forEach(CompletableFuture::join);
+            ports.close();
+        }
+    }
+}

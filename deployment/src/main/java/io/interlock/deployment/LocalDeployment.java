@@ -1,0 +1,96 @@
+package io.interlock.deployment;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.deployment.Deployment.Host;
+import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.codec.ModelFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the files of a loopback cluster, or checks that the options agree with the cluster that is stored. */
+final class LocalDeployment {
+    private static final String LOOPBACK = "127.0.0.1";
+
+    /** With fewer cores, the processes of a whole cluster preempt each other for longer than the default timeout. */
+    private static final int MIN_CORES_FOR_DEFAULT_TIMEOUT = 8;
+
+    private static final int SMALL_MACHINE_LEADER_TIMEOUT_MS = 500;
+
+    private LocalDeployment() {}
+
+    static Deployment openDeployment(
+            DeploymentDirectory directory, ModelDefinition model, LocalClusterOptions options, PortAllocator ports) {
+        RuleModes requestedRules = options.rulesFile == null ? null : Json.read(options.rulesFile, RuleModes.class);
+        Path initialRulesFile = directory.root().resolve("initial-rules.json");
+        if (!Files.exists(directory.getDeploymentFile())) {
+            RuleModes rules = Objects.requireNonNullElse(requestedRules, RuleModes.DEFAULTS);
+            Deployment deployment = createDeployment(options, ports);
+            new ClusterInitializer(directory, deployment, model)
+                    .initializeCluster(rules, new InitialUsers().addSimulationUsers());
+            Json.write(initialRulesFile, rules);
+            return deployment;
+        }
+        Deployment deployment = directory.readDeployment();
+        Host simulator = deployment.simulator();
+        if (simulator == null || !Files.exists(initialRulesFile)) {
+            throw new InvalidInputException(directory.root() + " holds a cluster that \"up\" did not create");
+        }
+        checkUnchanged(directory, "--model", model, ModelFiles.read(directory.getModelFile()));
+        checkUnchanged(directory, "--rules", requestedRules, Json.read(initialRulesFile, RuleModes.class));
+        checkUnchanged(
+                directory,
+                "--replicas",
+                options.replicaCount,
+                deployment.replicas().size());
+        checkUnchanged(
+                directory,
+                "--gateways",
+                options.gatewayCount,
+                deployment.gateways().size());
+        checkUnchanged(directory, "--leader-timeout-ms", options.leaderTimeoutMs, deployment.leaderTimeoutMs());
+        checkUnchanged(directory, "--https", options.isHttps || deployment.https(), deployment.https());
+        deployment.replicas().forEach(host -> ports.reserveBlockOf(host.basePort()));
+        deployment.gateways().forEach(host -> ports.reserveBlockOf(host.basePort()));
+        ports.reserveBlockOf(simulator.basePort());
+        return deployment;
+    }
+
+    private static void checkUnchanged(
+            DeploymentDirectory directory, String option, @Nullable Object requested, @Nullable Object stored) {
+        if (requested != null && !requested.equals(stored)) {
+            throw new InvalidInputException(
+                    "the cluster in %s was created with another %s; pass the original value, or use a new directory"
+                            .formatted(directory.root(), option));
+        }
+    }
+
+    private static Deployment createDeployment(LocalClusterOptions options, PortAllocator ports) {
+        Integer leaderTimeoutMs = options.leaderTimeoutMs;
+        if (leaderTimeoutMs == null && Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_DEFAULT_TIMEOUT) {
+            leaderTimeoutMs = SMALL_MACHINE_LEADER_TIMEOUT_MS;
+        }
+        return new Deployment(
+                Deployment.FORMAT,
+                createHosts("r", Objects.requireNonNullElse(options.replicaCount, 3), ports),
+                createHosts("g", Objects.requireNonNullElse(options.gatewayCount, 2), ports),
+                createHost("simulator", ports),
+                options.isHttps,
+                leaderTimeoutMs);
+    }
+
+    private static List<Host> createHosts(String idPrefix, int count, PortAllocator ports) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> createHost(idPrefix + number, ports))
+                .toList();
+    }
+
+    private static Host createHost(String id, PortAllocator ports) {
+        return new Host(id, LOOPBACK, ports.allocatePorts(Host.PORT_COUNT));
+    }
+}

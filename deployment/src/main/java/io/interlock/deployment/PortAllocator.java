@@ -1,0 +1,78 @@
+package io.interlock.deployment;
+
+import io.interlock.core.InvalidInputException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Finds free loopback ports below the ephemeral range, so that no outgoing connection takes the port of a stopped
+ * process. Ports come in aligned blocks whose first port stays bound, which keeps other clusters out of the block.
+ */
+public final class PortAllocator implements AutoCloseable {
+    private static final int BLOCK_SIZE = 32;
+    private static final int MIN_PORT = 10_240;
+    private static final int MAX_PORT = 32_768;
+    private static final int MAX_ATTEMPTS = 5_000;
+
+    private final List<ServerSocket> reservations = new ArrayList<>();
+    private int nextPort;
+    private int blockEndPort;
+
+    /** Returns the first of {@code count} consecutive free ports. */
+    public int allocatePorts(int count) {
+        for (int attempt = 0; nextPort + count > blockEndPort; attempt++) {
+            try {
+                reserveFreeBlock(
+                        BLOCK_SIZE * ThreadLocalRandom.current().nextInt(MIN_PORT / BLOCK_SIZE, MAX_PORT / BLOCK_SIZE));
+            } catch (IOException e) {
+                if (attempt == MAX_ATTEMPTS) {
+                    throw new InvalidInputException("no free loopback ports from " + MIN_PORT + " to " + MAX_PORT, e);
+                }
+            }
+        }
+        nextPort += count;
+        return nextPort - count;
+    }
+
+    /** Keeps later allocations out of the block of {@code port}, which an earlier run allocated. */
+    void reserveBlockOf(int port) {
+        int firstPort = port - port % BLOCK_SIZE;
+        if (reservations.stream().noneMatch(socket -> socket.getLocalPort() == firstPort)) {
+            try {
+                reservations.add(bindPort(firstPort));
+            } catch (IOException e) {
+                throw new InvalidInputException(
+                        "another program uses port " + firstPort + ", which belongs to this cluster", e);
+            }
+        }
+    }
+
+    private void reserveFreeBlock(int firstPort) throws IOException {
+        reservations.add(bindPort(firstPort));
+        for (int port = firstPort + 1; port < firstPort + BLOCK_SIZE; port++) {
+            bindPort(port).close();
+        }
+        nextPort = firstPort + 1;
+        blockEndPort = firstPort + BLOCK_SIZE;
+    }
+
+    private static ServerSocket bindPort(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+    }
+
+    @Override
+    public void close() {
+        try {
+            for (ServerSocket socket : reservations) {
+                socket.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
