@@ -1,0 +1,44 @@
+package io.interlock.systemtests.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.cli.Main;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** Runs the {@code interlock} command in a new JVM. */
+public final class Cli {
+    /** The exit code, with standard output and standard error merged. */
+    public record Result(int exitCode, String output) {}
+
+    private Cli() {}
+
+    public static ProcessBuilder createProcessBuilder(Object... arguments) {
+        ProcessBuilder builder = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx2g", "--enable-native-access=ALL-UNNAMED", Main.class.getName());
+        Stream.of(arguments).map(String::valueOf).forEach(builder.command()::add);
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return builder.redirectErrorStream(true);
+    }
+
+    public static Result runCommand(Object... arguments) { return runProcess(createProcessBuilder(arguments)); }
+
+    /** Asserts exit code 0, and returns the output. */
+    public static String runSuccessfully(Object... arguments) {
+        Result result = runCommand(arguments);
+        assertThat(result.exitCode()).as(result.output()).isZero();
+        return result.output();
+    }
+
+    public static Result runProcess(ProcessBuilder builder) {
+        try {
+            Process process = builder.redirectErrorStream(true).start();
+            String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+            return new Result(process.onExit().join().exitValue(), output);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
