@@ -58,7 +58,12 @@ public final class ClusterInitializer {
         List<String> urls =
                 deployment.replicas().stream().map(deployment::getUrl).toList();
         HttpSettings http = deployment.https()
-                ? new HttpSettings(replica.getHttpAddress(), tls.certificate(), tls.privateKey(), urls, null)
+                ? new HttpSettings(
+                        replica.getHttpAddress(),
+                        tls.certificate().toString(),
+                        tls.privateKey().toString(),
+                        urls,
+                        null)
                 : HttpSettings.createPlain(replica.getHttpAddress(), urls);
         ReplicaConfiguration configuration = new ReplicaConfiguration(
                 replica.id(),

@@ -17,13 +17,19 @@ public final class Cli {
     private Cli() {}
 
     public static ProcessBuilder createProcessBuilder(Object... arguments) {
-        ProcessBuilder builder = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx2g", "--enable-native-access=ALL-UNNAMED", Main.class.getName());
+        ProcessBuilder builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx2g",
+                "--enable-native-access=ALL-UNNAMED",
+                Main.class.getName());
         Stream.of(arguments).map(String::valueOf).forEach(builder.command()::add);
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         return builder.redirectErrorStream(true);
     }
 
-    public static Result runCommand(Object... arguments) { return runProcess(createProcessBuilder(arguments)); }
+    public static Result runCommand(Object... arguments) {
+        return runProcess(createProcessBuilder(arguments));
+    }
 
     /** Asserts exit code 0, and returns the output. */
     public static String runSuccessfully(Object... arguments) {

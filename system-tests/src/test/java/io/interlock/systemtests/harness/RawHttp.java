@@ -12,7 +12,8 @@ import java.time.Duration;
 
 /** Sends single HTTP/1.1 requests without the product's client, as an integrator's program would. */
 public final class RawHttp {
-    private static final HttpClient CLIENT = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final HttpClient CLIENT =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     /** An HTTP response. */
@@ -26,16 +27,26 @@ public final class RawHttp {
         }
 
         /** Returns the text at a JSON pointer. */
-        public String getText(String pointer) { return parseJson().at(pointer).asText(); }
+        public String getText(String pointer) {
+            return parseJson().at(pointer).asText();
+        }
     }
 
     private RawHttp() {}
 
     /** Single quotes in {@code body} stand for double quotes. */
     public static Response sendRequest(String method, String url, String token, String body) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url)).timeout(Duration.ofSeconds(60)).header("Authorization", "Bearer " + token).header("Content-Type", "application/json")
-                .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))).build();
-        HttpResponse<String> response = CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
-        return new Response(response.statusCode(), response.headers().firstValue("Content-Type").orElse(""), response.body());
+        HttpRequest request = HttpRequest.newBuilder(URI.create(url))
+                .timeout(Duration.ofSeconds(60))
+                .header("Authorization", "Bearer " + token)
+                .header("Content-Type", "application/json")
+                .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+                .build();
+        HttpResponse<String> response =
+                CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+        return new Response(
+                response.statusCode(),
+                response.headers().firstValue("Content-Type").orElse(""),
+                response.body());
     }
 }

@@ -25,53 +25,85 @@ public final class TestCluster implements AutoCloseable {
     private final LocalCluster cluster;
     private final Map<List<String>, InterlockClient> clientsByUrls = new ConcurrentHashMap<>();
 
-    private TestCluster(LocalCluster cluster) { this.cluster = cluster; }
+    private TestCluster(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
 
-    public static TestCluster start(Path directory, ModelDefinition model) { return start(directory, model, options -> options); }
+    public static TestCluster start(Path directory, ModelDefinition model) {
+        return start(directory, model, options -> options);
+    }
 
-    public static TestCluster start(Path directory, ModelDefinition model, UnaryOperator<LocalClusterOptions> configurer) {
+    public static TestCluster start(
+            Path directory, ModelDefinition model, UnaryOperator<LocalClusterOptions> configurer) {
         Path modelFile = directory.resolve("model.json");
         ModelFiles.write(modelFile, model);
         return new TestCluster(LocalCluster.start(configurer.apply(LocalClusterOptions.of(modelFile, directory))));
     }
 
-    public LocalCluster getLocalCluster() { return cluster; }
-
-    public ClusterFile getClusterFile() { return cluster.getClusterFile(); }
-
-    public Path getDirectory() { return cluster.getDirectory().root(); }
-
-    public ChildProcess getProcess(String name) { return cluster.getProcess(name); }
-
-    public List<String> getReplicaIds() { return getClusterFile().replicas().stream().map(ClusterFile.Replica::id).toList(); }
-
-    public String getUrl(String replicaId) { return getClusterFile().getReplicaUrls().get(getReplicaIds().indexOf(replicaId)); }
-
-    /** Returns a client that fails over between all replicas. */
-    public InterlockClient getClient() { return getClient(getClusterFile().getReplicaUrls()); }
-
-    private InterlockClient getClient(List<String> urls) {
-        return clientsByUrls.computeIfAbsent(urls, key -> InterlockClient.connect(ClientSettings.of(urls, ClientSettings.of(getClusterFile()).caCertificate()).withTimeoutMs(CLIENT_TIMEOUT_MS)));
+    public LocalCluster getLocalCluster() {
+        return cluster;
     }
 
-    public Session openSession(String user) { return getClient().openSession(getClusterFile().getToken(user)); }
+    public ClusterFile getClusterFile() {
+        return cluster.getClusterFile();
+    }
+
+    public Path getDirectory() {
+        return cluster.getDirectory().root();
+    }
+
+    public ChildProcess getProcess(String name) {
+        return cluster.getProcess(name);
+    }
+
+    public List<String> getReplicaIds() {
+        return getClusterFile().replicas().stream().map(ClusterFile.Replica::id).toList();
+    }
+
+    public String getUrl(String replicaId) {
+        return getClusterFile().getReplicaUrls().get(getReplicaIds().indexOf(replicaId));
+    }
+
+    /** Returns a client that fails over between all replicas. */
+    public InterlockClient getClient() {
+        return getClient(getClusterFile().getReplicaUrls());
+    }
+
+    private InterlockClient getClient(List<String> urls) {
+        return clientsByUrls.computeIfAbsent(
+                urls,
+                key -> InterlockClient.connect(ClientSettings.of(
+                                urls, ClientSettings.of(getClusterFile()).caCertificate())
+                        .withTimeoutMs(CLIENT_TIMEOUT_MS)));
+    }
+
+    public Session openSession(String user) {
+        return getClient().openSession(getClusterFile().getToken(user));
+    }
 
     /** Returns a session that uses only one replica. */
-    public Session openSession(String user, String replicaId) { return getClient(List.of(getUrl(replicaId))).openSession(getClusterFile().getToken(user)); }
+    public Session openSession(String user, String replicaId) {
+        return getClient(List.of(getUrl(replicaId)))
+                .openSession(getClusterFile().getToken(user));
+    }
 
     public String findLeader() {
-        return waitUntil(() -> openSession("operator1").getStatus().join().leaderId(), id -> id != null && getProcess(id).isAlive());
+        return waitUntil(
+                () -> openSession("operator1").getStatus().join().leaderId(),
+                id -> id != null && getProcess(id).isAlive());
     }
 
     /** Sends a signal such as STOP or CONT to a process. */
     public void sendSignal(String processName, String signal) {
-        Cli.Result result = Cli.runProcess(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + getProcess(processName).getPid()));
+        Cli.Result result = Cli.runProcess(new ProcessBuilder(
+                "sh", "-c", "kill -" + signal + " " + getProcess(processName).getPid()));
         assertThat(result.exitCode()).as(result.output()).isZero();
     }
 
     /** Sends a PUT request to the simulator's control API. Single quotes in {@code body} stand for double quotes. */
     public void updateField(String path, String body) {
-        RawHttp.Response response = RawHttp.sendRequest("PUT", getClusterFile().simulatorUrl() + path, getClusterFile().simulatorToken(), body);
+        RawHttp.Response response = RawHttp.sendRequest(
+                "PUT", getClusterFile().simulatorUrl() + path, getClusterFile().simulatorToken(), body);
         assertThat(response.status()).as(response.body()).isBetween(200, 299);
     }
 

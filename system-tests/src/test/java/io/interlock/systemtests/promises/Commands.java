@@ -23,7 +23,10 @@ final class Commands {
     }
 
     static void waitForPreview(Session session, String device, Action action, Outcome expected) {
-        waitUntil(() -> session.previewCommand(new WhatIfRequest(device, action, false, null, false)).join(), result -> result.outcome() == expected);
+        waitUntil(
+                () -> session.previewCommand(new WhatIfRequest(device, action, false, null, false))
+                        .join(),
+                result -> result.outcome() == expected);
     }
 
     static void assertRefused(Decision decision, ReasonCode expected) {

@@ -27,7 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The guarantees on logged decisions through crashes, loss of quorum and restore, on real processes. */
 class DurabilityPromisesTest {
-    @TempDir Path directory;
+    @TempDir
+    Path directory;
 
     @Test
     void keepsDecisionsWhenTwoOfFiveLeadersCrash() {
@@ -41,7 +42,9 @@ class DurabilityPromisesTest {
                 decisions.add(operator.requestPermit("F.feeder1", OPEN).join());
                 cluster.getProcess(leaderId).kill();
             }
-            decisions.forEach(decision -> assertThat(operator.getDecision(decision.decisionId()).join()).isEqualTo(decision));
+            decisions.forEach(decision -> assertThat(
+                            operator.getDecision(decision.decisionId()).join())
+                    .isEqualTo(decision));
             assertRefused(operator.dispatchPermit(permitId).join(), ReasonCode.PERMIT_USED);
         }
     }
@@ -50,14 +53,21 @@ class DurabilityPromisesTest {
     void answersUnavailableWithoutQuorumAndSettlesTheRetry() {
         try (TestCluster cluster = startCluster(3)) {
             String leaderId = cluster.findLeader();
-            List<String> followerIds = cluster.getReplicaIds().stream().filter(id -> !id.equals(leaderId)).toList();
-            Supplier<RawHttp.Response> request = () -> RawHttp.sendRequest("POST", cluster.getUrl(leaderId) + "/v1/commands", cluster.getClusterFile().getToken("operator1"), "{'requestId': 'a', 'device': 'B.Q0', 'action': 'OPEN'}");
+            List<String> followerIds = cluster.getReplicaIds().stream()
+                    .filter(id -> !id.equals(leaderId))
+                    .toList();
+            Supplier<RawHttp.Response> request = () -> RawHttp.sendRequest(
+                    "POST",
+                    cluster.getUrl(leaderId) + "/v1/commands",
+                    cluster.getClusterFile().getToken("operator1"),
+                    "{'requestId': 'a', 'device': 'B.Q0', 'action': 'OPEN'}");
 
             followerIds.forEach(id -> cluster.sendSignal(id, "STOP"));
             assertThat(request.get().status()).isEqualTo(503);
             followerIds.forEach(id -> cluster.sendSignal(id, "CONT"));
 
-            assertThat(waitUntil(request, response -> response.status() != 503).getText("/outcome")).isEqualTo("PERMITTED");
+            assertThat(waitUntil(request, response -> response.status() != 503).getText("/outcome"))
+                    .isEqualTo("PERMITTED");
         }
     }
 
@@ -65,14 +75,28 @@ class DurabilityPromisesTest {
     void restoreDoesNotReviveUsedPermitOrForgetItsCommand() throws IOException {
         Path backupFile = directory.resolve("backup");
         Decision issued;
-        try (TestCluster cluster = startCluster(3); OutputStream output = Files.newOutputStream(backupFile)) {
-            issued = cluster.openSession("operator1").requestPermit("T.tie1", CLOSE).join();
-            cluster.openSession("admin1").getAdministration().downloadBackup(output).join();
+        try (TestCluster cluster = startCluster(3);
+                OutputStream output = Files.newOutputStream(backupFile)) {
+            issued = cluster.openSession("operator1")
+                    .requestPermit("T.tie1", CLOSE)
+                    .join();
+            cluster.openSession("admin1")
+                    .getAdministration()
+                    .downloadBackup(output)
+                    .join();
             output.flush();
-            assertThat(cluster.openSession("operator1").dispatchPermit(issued.permitId()).join().outcome()).isEqualTo(Outcome.DISPATCHED);
+            assertThat(cluster.openSession("operator1")
+                            .dispatchPermit(issued.permitId())
+                            .join()
+                            .outcome())
+                    .isEqualTo(Outcome.DISPATCHED);
             // The station has the command once a later change of that station has arrived.
             cluster.updateField("/devices/T.tie2", "{'position': 'BAD_QUALITY'}");
-            waitUntil(() -> cluster.openSession("operator2").requestPermit("T.tie2", CLOSE).join(), decision -> decision.reasons().getFirst().code() == ReasonCode.POSITION_UNKNOWN);
+            waitUntil(
+                    () -> cluster.openSession("operator2")
+                            .requestPermit("T.tie2", CLOSE)
+                            .join(),
+                    decision -> decision.reasons().getFirst().code() == ReasonCode.POSITION_UNKNOWN);
             cluster.updateField("/devices/T.tie2", "{'position': 'OPEN'}");
 
             List<Object> arguments = new ArrayList<>(List.of("restore", "--backup", backupFile));
@@ -87,28 +111,36 @@ class DurabilityPromisesTest {
 
             Session operator = cluster.openSession("operator1");
             assertThat(operator.getDecision(issued.decisionId()).join()).isEqualTo(issued);
-            assertThat(operator.dispatchPermit(issued.permitId()).join().outcome()).isEqualTo(Outcome.REFUSED);
+            assertThat(operator.dispatchPermit(issued.permitId()).join().outcome())
+                    .isEqualTo(Outcome.REFUSED);
             assertRefused(operator.requestPermit("T.tie2", CLOSE).join(), ReasonCode.UNSYNCHRONIZED_PARALLEL);
             obtainPermit(operator, "F.spare1", CLOSE);
         }
-        assertThat(Cli.runSuccessfully("audit", "verify", "--data", directory.resolve("r1/data"))).contains("Restore at network version", "Mismatches: 0");
+        assertThat(Cli.runSuccessfully("audit", "verify", "--data", directory.resolve("r1/data")))
+                .contains("Restore at network version", "Mismatches: 0");
     }
 
     @Test
     void continuesFromOneSurvivorAfterForcedRecovery() {
         try (TestCluster cluster = startCluster(3)) {
-            Decision issued = cluster.openSession("operator1").requestPermit("F.spare1", CLOSE).join();
+            Decision issued = cluster.openSession("operator1")
+                    .requestPermit("F.spare1", CLOSE)
+                    .join();
             String survivorId = cluster.findLeader();
             cluster.getReplicaIds().forEach(id -> cluster.getProcess(id).kill());
-            cluster.getReplicaIds().stream().filter(id -> !id.equals(survivorId)).forEach(id -> FileAccess.deleteRecursively(directory.resolve(id + "/data")));
+            cluster.getReplicaIds().stream()
+                    .filter(id -> !id.equals(survivorId))
+                    .forEach(id -> FileAccess.deleteRecursively(directory.resolve(id + "/data")));
 
-            Cli.runSuccessfully("recover", "--config", directory.resolve(survivorId + "/replica.json"), "--accept-data-loss");
+            Cli.runSuccessfully(
+                    "recover", "--config", directory.resolve(survivorId + "/replica.json"), "--accept-data-loss");
             restartReplicas(cluster);
             cluster.getProcess(survivorId).kill();
 
             Session operator = cluster.openSession("operator1");
             assertThat(operator.getDecision(issued.decisionId()).join()).isEqualTo(issued);
-            assertThat(operator.dispatchPermit(issued.permitId()).join().outcome()).isEqualTo(Outcome.REFUSED);
+            assertThat(operator.dispatchPermit(issued.permitId()).join().outcome())
+                    .isEqualTo(Outcome.REFUSED);
         }
     }
 
@@ -118,6 +150,9 @@ class DurabilityPromisesTest {
     }
 
     private TestCluster startCluster(int replicaCount) {
-        return TestCluster.start(directory, PromiseGrid.buildModel(), options -> options.withManualField(true).withReplicas(replicaCount));
+        return TestCluster.start(
+                directory,
+                PromiseGrid.buildModel(),
+                options -> options.withManualField(true).withReplicas(replicaCount));
     }
 }

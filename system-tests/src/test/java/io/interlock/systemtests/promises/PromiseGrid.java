@@ -24,14 +24,26 @@ final class PromiseGrid {
         TestNetworkBuilder builder = new TestNetworkBuilder();
         for (String name : List.of("Ashby", "Brook", "Carr")) {
             String id = name.substring(0, 1);
-            builder.selectStation(id, name).addSource(id + ".source", id + ".bus").addDisconnector(id + ".Q9", id + ".bus", id + ".line", OPEN).addBreaker(id + ".Q0", id + ".bus", id + ".stub", CLOSED);
+            builder.selectStation(id, name)
+                    .addSource(id + ".source", id + ".bus")
+                    .addDisconnector(id + ".Q9", id + ".bus", id + ".line", OPEN)
+                    .addBreaker(id + ".Q0", id + ".bus", id + ".stub", CLOSED);
         }
-        builder.selectStation("A").addEarthingSwitch("A.Q8", "A.line", OPEN).addLine("L17", "A.line", "B.line", "C.line");
-        builder.selectStation("T").addSource("T.west", "T.bus1").addSource("T.east", "T.bus2").addBreaker("T.tie1", "T.bus1", "T.bus2", OPEN).addBreaker("T.tie2", "T.bus1", "T.bus2", OPEN);
+        builder.selectStation("A")
+                .addEarthingSwitch("A.Q8", "A.line", OPEN)
+                .addLine("L17", "A.line", "B.line", "C.line");
+        builder.selectStation("T")
+                .addSource("T.west", "T.bus1")
+                .addSource("T.east", "T.bus2")
+                .addBreaker("T.tie1", "T.bus1", "T.bus2", OPEN)
+                .addBreaker("T.tie2", "T.bus1", "T.bus2", OPEN);
         builder.selectStation("F");
         for (int bay = 1; bay <= 8; bay++) {
-            builder.addSource("F.source" + bay, "F.bus" + bay).addBreaker("F.feeder" + bay, "F.bus" + bay, "F.town" + bay, CLOSED).addLoad("F.load" + bay, "F.town" + bay)
-                    .addBreaker("F.spare" + bay, "F.bus" + bay, "F.stub" + bay, OPEN).addSensor("F.voltage" + bay, "F.stub" + bay);
+            builder.addSource("F.source" + bay, "F.bus" + bay)
+                    .addBreaker("F.feeder" + bay, "F.bus" + bay, "F.town" + bay, CLOSED)
+                    .addLoad("F.load" + bay, "F.town" + bay)
+                    .addBreaker("F.spare" + bay, "F.bus" + bay, "F.stub" + bay, OPEN)
+                    .addSensor("F.voltage" + bay, "F.stub" + bay);
         }
         return builder.buildDefinition();
     }

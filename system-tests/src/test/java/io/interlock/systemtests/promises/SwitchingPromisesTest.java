@@ -2,7 +2,6 @@ package io.interlock.systemtests.promises;
 
 import static io.interlock.core.model.Action.CLOSE;
 import static io.interlock.core.model.Action.OPEN;
-import static io.interlock.systemtests.harness.Polling.waitUntil;
 import static io.interlock.systemtests.promises.Commands.assertRefused;
 import static io.interlock.systemtests.promises.Commands.obtainPermit;
 import static io.interlock.systemtests.promises.Commands.waitForPreview;
@@ -36,11 +35,16 @@ class SwitchingPromisesTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
-        cluster = TestCluster.start(directory, PromiseGrid.buildModel(), options -> options.withManualField(true).withHttps(true));
+        cluster = TestCluster.start(
+                directory,
+                PromiseGrid.buildModel(),
+                options -> options.withManualField(true).withHttps(true));
     }
 
     @AfterAll
-    static void stopCluster() { cluster.close(); }
+    static void stopCluster() {
+        cluster.close();
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"{'silent': true}", "{'lagMs': 3000}"})
@@ -70,15 +74,22 @@ class SwitchingPromisesTest {
             var second = cluster.openSession("operator2", "r2").requestPermit("T.tie2", CLOSE);
             boolean isFirstPermitted = first.join().outcome() == Outcome.PERMITTED;
             assertRefused((isFirstPermitted ? second : first).join(), ReasonCode.PERMIT_CONFLICT);
-            cluster.openSession("supervisor1").cancelPermit((isFirstPermitted ? first : second).join().permit().id()).join();
+            cluster.openSession("supervisor1")
+                    .cancelPermit(
+                            (isFirstPermitted ? first : second).join().permit().id())
+                    .join();
         }
     }
 
     @Test
     void dispatchesPermitOnceAcrossReplicas() {
         String permitId = obtainPermit(operator, "F.spare2", CLOSE);
-        List<CompletableFuture<Decision>> attempts = cluster.getReplicaIds().stream().map(id -> cluster.openSession("operator1", id).dispatchPermit(permitId)).toList();
-        assertThat(attempts).map(attempt -> attempt.join().outcome()).containsExactlyInAnyOrder(Outcome.DISPATCHED, Outcome.REFUSED, Outcome.REFUSED);
+        List<CompletableFuture<Decision>> attempts = cluster.getReplicaIds().stream()
+                .map(id -> cluster.openSession("operator1", id).dispatchPermit(permitId))
+                .toList();
+        assertThat(attempts)
+                .map(attempt -> attempt.join().outcome())
+                .containsExactlyInAnyOrder(Outcome.DISPATCHED, Outcome.REFUSED, Outcome.REFUSED);
         assertRefused(operator.dispatchPermit(permitId).join(), ReasonCode.PERMIT_USED);
     }
 
@@ -107,7 +118,9 @@ class SwitchingPromisesTest {
     void overrideNeedsTwoUsersAndCoversOneCommand() {
         Decision refusal = operator.requestPermit("F.feeder7", OPEN).join();
         assertRefused(refusal, ReasonCode.LOAD_INTERRUPTION);
-        String overrideId = operator.requestOverride(refusal.decisionId(), "conductor on the road").join().id();
+        String overrideId = operator.requestOverride(refusal.decisionId(), "conductor on the road")
+                .join()
+                .id();
         assertThat(isPermittedWithOverride("F.feeder7", overrideId)).isFalse();
         assertThatThrownBy(() -> operator.approveOverride(overrideId).join()).hasMessageContaining("(HTTP 4");
 
@@ -124,14 +137,18 @@ class SwitchingPromisesTest {
             waitForPreview(operator, "A.Q8", CLOSE, Outcome.REFUSED);
             Decision refusal = operator.requestPermit("A.Q8", CLOSE).join();
             assertRefused(refusal, ReasonCode.EARTH_ENERGIZED);
-            assertThatThrownBy(() -> operator.requestOverride(refusal.decisionId(), "urgent").join()).hasMessageContaining("(HTTP 4");
+            assertThatThrownBy(() -> operator.requestOverride(refusal.decisionId(), "urgent")
+                            .join())
+                    .hasMessageContaining("(HTTP 4");
         } finally {
             cluster.updateField("/devices/B.Q9", "{'position': 'OPEN'}");
         }
     }
 
     private boolean isPermittedWithOverride(String device, String overrideId) {
-        Decision decision = operator.submitCommand(new Request.Command(UUID.randomUUID().toString(), device, OPEN, false, overrideId, false)).join();
+        Decision decision = operator.submitCommand(
+                        new Request.Command(UUID.randomUUID().toString(), device, OPEN, false, overrideId, false))
+                .join();
         if (decision.permit() != null) {
             operator.cancelPermit(decision.permit().id()).join();
         }

@@ -21,7 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Drives {@code up} and {@code audit} through the documented names only, without the product's client. */
 class UpCommandTest {
-    @TempDir Path directory;
+    @TempDir
+    Path directory;
+
     private Path modelFile;
     private Path clusterDirectory;
     private Process process;
@@ -48,11 +50,14 @@ class UpCommandTest {
     void servesCommandsAndResumesFromStoredData() throws IOException {
         startCluster();
         assertThat(process.children()).hasSize(3 + 2 + 1 + 3);
-        assertThat(Files.getPosixFilePermissions(clusterDirectory.resolve("cluster.json"))).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(Files.getPosixFilePermissions(clusterDirectory.resolve("cluster.json")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         String command = "{'requestId': '=1+1', 'device': 'A.Q8', 'action': 'CLOSE'}";
         Response first = postJson(0, "/v1/commands", command);
         assertThat(first.getText("/outcome")).isEqualTo("PERMITTED");
-        assertThat(postJson(1, "/v1/permits/" + first.getText("/permit/id") + "/dispatch", "{'requestId': 'b'}").getText("/outcome")).isEqualTo("DISPATCHED");
+        assertThat(postJson(1, "/v1/permits/" + first.getText("/permit/id") + "/dispatch", "{'requestId': 'b'}")
+                        .getText("/outcome"))
+                .isEqualTo("DISPATCHED");
         Response conflict = postJson(2, "/v1/commands", command.replace("CLOSE", "OPEN"));
         assertThat(conflict.status()).isEqualTo(409);
         assertThat(conflict.contentType()).startsWith("application/problem+json");
@@ -65,33 +70,57 @@ class UpCommandTest {
         stopCluster();
 
         Path data = clusterDirectory.resolve("r2/data");
-        assertThat(Cli.runSuccessfully("audit", "verify", "--data", data)).contains("2 archived, 2 replayed", "Mismatches: 0");
-        assertThat(Cli.runSuccessfully("audit", "show", first.getText("/decisionId"), "--data", data)).contains("PERMITTED: CLOSE A.Q8", "confirmed", "OPEN in A: A.Q9, A.Q8");
-        assertThat(Cli.runSuccessfully("audit", "export", "--format", "csv", "--data", data)).hasLineCount(3).contains("\"'=1+1\"");
+        assertThat(Cli.runSuccessfully("audit", "verify", "--data", data))
+                .contains("2 archived, 2 replayed", "Mismatches: 0");
+        assertThat(Cli.runSuccessfully("audit", "show", first.getText("/decisionId"), "--data", data))
+                .contains("PERMITTED: CLOSE A.Q8", "confirmed", "OPEN in A: A.Q9, A.Q8");
+        assertThat(Cli.runSuccessfully("audit", "export", "--format", "csv", "--data", data))
+                .hasLineCount(3)
+                .contains("\"'=1+1\"");
     }
 
     @Test
     void namesBadInputAndCreatesNothing() throws IOException {
-        Path rulesFile = Files.writeString(directory.resolve("rules.json"), "{\"modes\": {\"LOAD_INTERUPTION\": \"LOCKED\"}}");
-        Cli.Result badRules = Cli.runCommand("up", "--model", modelFile, "--directory", clusterDirectory, "--rules", rulesFile);
+        Path rulesFile =
+                Files.writeString(directory.resolve("rules.json"), "{\"modes\": {\"LOAD_INTERUPTION\": \"LOCKED\"}}");
+        Cli.Result badRules =
+                Cli.runCommand("up", "--model", modelFile, "--directory", clusterDirectory, "--rules", rulesFile);
         assertThat(badRules.exitCode()).isEqualTo(2);
         assertThat(badRules.output()).contains("rules.json", "LOAD_INTERUPTION", "LOAD_INTERRUPTION");
 
-        Files.writeString(modelFile, Files.readString(modelFile).replace("\"node2\":\"B.line\"", "\"node2\":\"B.missing\""));
-        assertThat(Cli.runCommand("up", "--model", modelFile, "--directory", clusterDirectory).output()).contains("B.Q9", "B.missing");
+        Files.writeString(
+                modelFile, Files.readString(modelFile).replace("\"node2\":\"B.line\"", "\"node2\":\"B.missing\""));
+        assertThat(Cli.runCommand("up", "--model", modelFile, "--directory", clusterDirectory)
+                        .output())
+                .contains("B.Q9", "B.missing");
         assertThat(clusterDirectory).doesNotExist();
     }
 
     private void startCluster() throws IOException {
         Path logFile = directory.resolve("up.log");
         Path file = clusterDirectory.resolve("cluster.json");
-        process = Cli.createProcessBuilder("up", "--model", modelFile, "--directory", clusterDirectory, "--stations-per-process", 2, "--update-rate", 500).redirectOutput(logFile.toFile()).start();
+        process = Cli.createProcessBuilder(
+                        "up",
+                        "--model",
+                        modelFile,
+                        "--directory",
+                        clusterDirectory,
+                        "--stations-per-process",
+                        2,
+                        "--update-rate",
+                        500)
+                .redirectOutput(logFile.toFile())
+                .start();
         waitUntil(() -> Files.exists(file), exists -> exists || !process.isAlive());
         assertThat(file).as(Files.readString(logFile)).exists();
         clusterFile = Json.read(file, JsonNode.class);
     }
 
     private Response postJson(int replicaIndex, String path, String body) {
-        return RawHttp.sendRequest("POST", clusterFile.at("/replicas/" + replicaIndex + "/url").asText() + path, clusterFile.at("/users/operator1/token").asText(), body);
+        return RawHttp.sendRequest(
+                "POST",
+                clusterFile.at("/replicas/" + replicaIndex + "/url").asText() + path,
+                clusterFile.at("/users/operator1/token").asText(),
+                body);
     }
 }
