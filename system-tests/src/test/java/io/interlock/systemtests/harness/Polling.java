@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 
 /** Waits for conditions on real processes. The timeout only ends a failing test; it is not a speed target. */
 public final class Polling {
-    private static final Duration TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private Polling() {}
 
