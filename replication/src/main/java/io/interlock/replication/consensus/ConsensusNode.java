@@ -212,7 +212,8 @@ final class ConsensusNode implements PeerListener {
     @Override
     public void onLaterIncarnation(String replicaId, long incarnation) {
         HardState state = durableLog.getHardState();
-        if (state.incarnation() == HardState.NO_INCARNATION) {
+        if (state.term() == 0) { // No leader has contacted this empty replica, so it belongs to no history yet.
+
             handleEvent(() -> durableLog.setHardState(state.withIncarnation(incarnation)));
         } else {
             failures.reportFailure(
@@ -308,13 +309,15 @@ final class ConsensusNode implements PeerListener {
         }
         announcedTerm = raft.getTerm();
         announcedLeader = raft.getLeader();
-        if (leadership != null) {
-            leadership.onEnd();
-        }
+        Leadership endedLeadership = leadership;
         leadership = raft.isLeader() ? new Leadership(raft, durableLog, network, quorums) : null;
-        readIndexes.onLeaderChange();
+
         status = statusReporter.createStatus(leadership);
         application.deliverLeaderChange(announcedTerm, status.leaderId(), raft.isLeader());
+        readIndexes.onLeaderChange();
+        if (endedLeadership != null) {
+            endedLeadership.onEnd();
+        }
         if (announcedLeader != null) {
             LOGGER.info("{} knows {} as leader of term {}", raft.getSelf(), announcedLeader, announcedTerm);
         }

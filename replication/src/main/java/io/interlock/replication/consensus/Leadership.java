@@ -134,6 +134,7 @@ final class Leadership {
     }
 
     void onEnd() {
+        raft.getLog().retainEntriesAfter(Long.MAX_VALUE);
         membershipChanges.onLeadershipEnd();
         if (transfer != null) {
             transfer.result().complete(null);

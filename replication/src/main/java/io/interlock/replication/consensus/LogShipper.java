@@ -8,8 +8,11 @@ import io.interlock.replication.peer.PeerMessage.AppendRejected;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** Replicates the log of one leadership term to all members, and advances its commit index. */
 final class LogShipper {
@@ -40,6 +43,11 @@ final class LogShipper {
     void onTick(SnapshotTransfers snapshots) {
         updateStreams();
         streams.values().forEach(stream -> stream.onTick(snapshots));
+        raft.getLog()
+                .retainEntriesAfter(streams.values().stream()
+                        .mapToLong(FollowerStream::getAcceptedIndex)
+                        .min()
+                        .orElse(Long.MAX_VALUE));
     }
 
     void onAccepted(Peer peer, AppendAccepted accepted) {
@@ -71,21 +79,47 @@ final class LogShipper {
         streams.values().forEach(FollowerStream::sendPending);
     }
 
-    /** The acknowledgement of a suspect voter counts only as far as a whole recovery quorum has acknowledged. */
+    /**
+     * Reports no match index above that of a majority, because MicroRaft would commit on half of an even number of
+     * voters. A promotion also needs a majority of the previous voters, so that their recovery quorum cannot miss it.
+     */
     private void advanceCommitIndex() {
-        for (MemberId voter : raft.getMembership().voters()) {
-            long index = getAcceptedIndex(voter);
-            raft.setMatchIndex(voter, index > 0 && isSuspect(voter) ? Math.min(index, computeRecoveryIndex()) : index);
+        if (raft.getCommitIndex() == raft.getLog().getLastIndex()) {
+            return;
+        }
+        List<MemberId> voters = raft.getMembership().voters();
+        List<MemberId> previousVoters = raft.getLog().getCluster().membership().voters();
+        long majorityIndex = computeMajorityIndex(voters);
+        if (previousVoters.size() < voters.size()) {
+            majorityIndex = Math.min(majorityIndex, computeMajorityIndex(previousVoters));
+        }
+        for (MemberId voter : voters) {
+            raft.setMatchIndex(voter, Math.min(computeCountedIndex(voter), majorityIndex));
         }
         raft.advanceCommitIndex();
     }
 
-    private long computeRecoveryIndex() {
-        long[] indexes = raft.getMembership().voters().stream()
-                .mapToLong(this::getAcceptedIndex)
-                .sorted()
-                .toArray();
-        return indexes[indexes.length - quorums.getRecoverySize()];
+    private long computeMajorityIndex(List<MemberId> voters) {
+        return findSharedIndex(voters, Quorums.computeMajoritySize(voters.size()), this::computeCountedIndex);
+    }
+
+    /** The acknowledgement of a suspect voter counts only as far as a whole recovery quorum has acknowledged. */
+    private long computeCountedIndex(MemberId voter) {
+        long index = getAcceptedIndex(voter);
+        if (index == 0 || !isSuspect(voter)) {
+            return index;
+        }
+        return Math.min(
+                index,
+                findSharedIndex(raft.getMembership().voters(), quorums.getRecoverySize(), this::getAcceptedIndex));
+    }
+
+    /** Returns the highest index that {@code voterCount} of {@code voters} have reached. */
+    private static long findSharedIndex(List<MemberId> voters, int voterCount, ToLongFunction<MemberId> indexGetter) {
+        long[] indexes = new long[voters.size()];
+        Arrays.setAll(indexes, i -> indexGetter.applyAsLong(voters.get(i)));
+        Arrays.sort(indexes);
+        return indexes[indexes.length - voterCount];
     }
 
     private boolean isSuspect(MemberId voter) {

@@ -33,6 +33,8 @@ final class MembershipChanges {
     private final Map<MemberId, Long> appendedBootNonces = new HashMap<>();
     private CompletableFuture<Void> pendingRequest = CompletableFuture.completedFuture(null);
     private long pendingRequestIndex;
+    /** Whether the last configuration entry may be a promotion, as it may be at the start of a term. */
+    private boolean mayEndWithPromotion = true;
 
     MembershipChanges(RaftCore raft, PeerNetwork network, LogShipper shipper) {
         this.raft = raft;
@@ -42,9 +44,9 @@ final class MembershipChanges {
 
     /** Appends {@code change}, and completes {@code result} when it is committed. */
     void requestChange(Operation.SetAddress change, CompletableFuture<Void> result) {
-        if (!pendingRequest.isDone() || !raft.canChangeMembership()) {
+        if (!pendingRequest.isDone() || !raft.hasCommittedInTerm()) {
             throw new ReplicationException(
-                    ReplicationException.Kind.UNAVAILABLE, "another membership change is in progress");
+                    ReplicationException.Kind.UNAVAILABLE, "an election or another membership change is in progress");
         }
         Set<String> replicaIds = raft.getLog().getCluster().addresses().keySet();
         if (change.address().isEmpty()) {
@@ -62,11 +64,25 @@ final class MembershipChanges {
             pendingRequest.complete(null);
         }
         confirmBoots();
-        Membership next = raft.canChangeMembership() ? planNextMembership() : null;
-        if (next != null) {
-            LOGGER.info("Changing the membership to voters {} and learners {}", next.voters(), next.learners());
-            raft.appendOperation(next);
+        if (raft.canChangeMembership()) {
+            appendNextMembership();
         }
+    }
+
+    /**
+     * Repeats the configuration after a promotion. A restarted replica considers only the last configuration in its log
+     * uncommitted, and an uncommitted promotion needs a majority of the previous voters too.
+     */
+    private void appendNextMembership() {
+        Membership current = raft.getMembership();
+        Membership next = planNextMembership(current);
+        if (!next.equals(current)) {
+            LOGGER.info("Changing the membership to voters {} and learners {}", next.voters(), next.learners());
+        } else if (!mayEndWithPromotion) {
+            return;
+        }
+        mayEndWithPromotion = next.voters().size() > current.voters().size();
+        raft.appendOperation(next);
     }
 
     void onLeadershipEnd() {
@@ -87,12 +103,11 @@ final class MembershipChanges {
         }
     }
 
-    /** Promotes a replacement before it removes the old voter, so that commits never need fewer copies than before. */
-    private @Nullable Membership planNextMembership() {
-        Membership membership = raft.getMembership();
+    /** Keeps a replaced voter until its replacement has caught up, so that the cluster is smaller only briefly. */
+    private Membership planNextMembership(Membership membership) {
         Set<String> replicaIds = raft.getLog().getCluster().addresses().keySet();
         for (MemberId voter : membership.voters()) {
-            if (!voter.equals(raft.getSelf()) && (!replicaIds.contains(voter.replicaId()) || isReplaced(voter))) {
+            if (!voter.equals(raft.getSelf()) && !replicaIds.contains(voter.replicaId())) {
                 return membership.withoutMember(voter);
             }
         }
@@ -103,7 +118,10 @@ final class MembershipChanges {
             }
             if (isTrusted(peer)
                     && raft.getCommitIndex() - shipper.getAcceptedIndex(learner) <= MAX_PROMOTION_LAG_ENTRIES) {
-                return membership.withVoter(learner);
+                return membership
+                        .findVoter(learner.replicaId())
+                        .map(membership::withoutMember)
+                        .orElseGet(() -> membership.withVoter(learner));
             }
         }
         for (Peer peer : network.listPeers()) {
@@ -111,17 +129,7 @@ final class MembershipChanges {
                 return membership.withLearner(peer.getMemberId());
             }
         }
-        return null;
-    }
-
-    /** Returns whether the replica of {@code voter} now runs as a different voter. */
-    private boolean isReplaced(MemberId voter) {
-        Peer peer = network.findReplica(voter.replicaId());
-        if (peer == null) {
-            return voter.replicaId().equals(raft.getSelf().replicaId());
-        }
-        return !peer.getMemberId().equals(voter)
-                && raft.getMembership().voters().contains(peer.getMemberId());
+        return membership;
     }
 
     private void checkRemoval(String replicaId, Set<String> replicaIds) {

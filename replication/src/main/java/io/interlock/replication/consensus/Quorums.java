@@ -28,10 +28,9 @@ final class Quorums {
         this.network = network;
     }
 
-    /** Returns 3 of 3 and 4 of 5. With an even {@code voterCount} above two, MicroRaft commits on half of the voters. */
+    /** Returns 3 of 3 and 4 of 5: enough to share two voters with a majority, even of a cluster one voter larger. */
     static int computeRecoverySize(int voterCount) {
-        int commitSize = (voterCount + 1) / 2;
-        return Math.min(voterCount, voterCount - commitSize + 2);
+        return Math.min(voterCount, computeMajoritySize(voterCount) + 1);
     }
 
     static int computeMajoritySize(int voterCount) {

@@ -65,7 +65,8 @@ record StatusReporter(
         if (leader == null) {
             return explainMissingLeader();
         }
-        if (quorums.isSelfSuspect() || !raft.isVoter()) {
+        if (quorums.isSelfSuspect()
+                || !raft.getLog().getCluster().membership().voters().contains(raft.getSelf())) {
             return "catching up before it votes";
         }
         Peer leaderPeer = network.findMember(leader);
@@ -108,9 +109,8 @@ record StatusReporter(
         Peer peer = network.findReplica(replicaId);
         return peer != null
                 ? peer.getMemberId()
-                : raft.getMembership().voters().stream()
-                        .filter(voter -> voter.replicaId().equals(replicaId))
-                        .findFirst()
+                : raft.getMembership()
+                        .findVoter(replicaId)
                         .orElseGet(() -> new MemberId(replicaId, MemberId.INITIAL_DISK_ID));
     }
 }

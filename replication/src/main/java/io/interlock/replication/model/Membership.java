@@ -1,6 +1,7 @@
 package io.interlock.replication.model;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A Raft configuration. As an operation it takes effect when it is appended. */
@@ -28,6 +29,12 @@ public record Membership(List<MemberId> voters, List<MemberId> learners) impleme
 
     public Membership withoutMember(MemberId member) {
         return new Membership(excludeMember(voters, member), excludeMember(learners, member));
+    }
+
+    public Optional<MemberId> findVoter(String replicaId) {
+        return voters.stream()
+                .filter(voter -> voter.replicaId().equals(replicaId))
+                .findFirst();
     }
 
     public boolean contains(MemberId member) {

@@ -20,6 +20,11 @@ public final class MemoryLog implements StateMachine, InternalCommitAware {
     /** The size of committed entries that triggers a snapshot before the configured entry count does. */
     private static final long SNAPSHOT_INTERVAL_BYTES = 64 << 20;
 
+    /** The most entries that compaction keeps for a follower that is catching up. */
+    static final int MAX_RETAINED_ENTRIES = 200_000;
+
+    private static final long MAX_RETAINED_BYTES = 2 * SNAPSHOT_INTERVAL_BYTES;
+
     private final int snapshotIntervalEntries;
     private final Operation newTermOperation;
     private RaftLog ring = RaftLog.create(1);
@@ -29,6 +34,7 @@ public final class MemoryLog implements StateMachine, InternalCommitAware {
     private int baseTerm;
     private long collectedIndex;
     private long bytesSinceCompaction;
+    private long retainedIndex = Long.MAX_VALUE;
 
     MemoryLog(int snapshotIntervalEntries, Operation newTermOperation) {
         this.snapshotIntervalEntries = snapshotIntervalEntries;
@@ -83,6 +89,11 @@ public final class MemoryLog implements StateMachine, InternalCommitAware {
         return index;
     }
 
+    /** Makes compaction keep the entries after {@code index}, within limits, so that a transfer can overtake it. */
+    public void retainEntriesAfter(long index) {
+        retainedIndex = index;
+    }
+
     List<CommittedEntry> drainCommittedEntries(long commitIndex) {
         if (collectedIndex != commitIndex) {
             throw new IllegalStateException(
@@ -128,18 +139,26 @@ public final class MemoryLog implements StateMachine, InternalCommitAware {
         return newTermOperation;
     }
 
-    /** Keeps half a snapshot interval of entries before {@code entry}. */
+    /** Keeps at least half a snapshot interval of entries before {@code entry}. */
     private void compactAt(Entry entry) {
-        long lowestIndex = Math.max(baseIndex, entry.index() - snapshotIntervalEntries / 2);
-        long newBaseIndex = entry.index();
-        for (long keptBytes = 0;
-                newBaseIndex > lowestIndex && keptBytes < SNAPSHOT_INTERVAL_BYTES / 2;
-                newBaseIndex--) {
-            keptBytes += getEntry(newBaseIndex).estimateBytes();
-        }
+        long newBaseIndex = Math.min(
+                findBaseIndex(entry.index(), entry.index() - snapshotIntervalEntries / 2, SNAPSHOT_INTERVAL_BYTES / 2),
+                findBaseIndex(
+                        entry.index(),
+                        Math.max(retainedIndex, entry.index() - MAX_RETAINED_ENTRIES),
+                        MAX_RETAINED_BYTES));
         baseTerm = getTermAt(newBaseIndex);
         baseIndex = newBaseIndex;
         ring.setSnapshot(RaftModels.createSnapshotMarker(entry.index(), entry.term(), cluster.membership()), baseIndex);
         bytesSinceCompaction = 0;
+    }
+
+    /** Returns the lowest index, down to {@code minIndex}, whose successors up to {@code lastIndex} fit {@code maxBytes}. */
+    private long findBaseIndex(long lastIndex, long minIndex, long maxBytes) {
+        long index = lastIndex;
+        for (long keptBytes = 0; index > Math.max(baseIndex, minIndex) && keptBytes < maxBytes; index--) {
+            keptBytes += getEntry(index).estimateBytes();
+        }
+        return index;
     }
 }

@@ -102,9 +102,12 @@ public final class RaftCore {
         return membership;
     }
 
-    /** Returns whether an entry of this term and the newest configuration are committed. */
+    public boolean hasCommittedInTerm() {
+        return log.getTermAt(getCommitIndex()) == getTerm();
+    }
+
     public boolean canChangeMembership() {
-        return log.getTermAt(getCommitIndex()) == getTerm() && node.getStatus() == RaftNodeStatus.ACTIVE;
+        return hasCommittedInTerm() && node.getStatus() == RaftNodeStatus.ACTIVE;
     }
 
     public List<CommittedEntry> drainCommittedEntries() {
@@ -216,7 +219,10 @@ public final class RaftCore {
         // The pending count only sizes the ring buffer, which also holds the restored and the retained entries.
         RaftConfig config = RaftConfig.newBuilder()
                 .setCommitCountToTakeSnapshot(snapshotIntervalEntries)
-                .setMaxPendingLogEntryCount(2 * MAX_UNCOMMITTED_ENTRIES + snapshotIntervalEntries + entries.size())
+                .setMaxPendingLogEntryCount(2 * MAX_UNCOMMITTED_ENTRIES
+                        + MemoryLog.MAX_RETAINED_ENTRIES
+                        + snapshotIntervalEntries
+                        + entries.size())
                 .setAppendEntriesRequestBatchSize(1)
                 .build();
         RaftNodeImpl newNode = (RaftNodeImpl) RaftNode.newBuilder()

@@ -156,10 +156,10 @@ public final class SimulatedStorage implements Storage {
         }
     }
 
-    private record OverwrittenSector(int offset, byte[] previousBytes) {}
+    private record UnsyncedWrite(int offset, byte[] previousBytes) {}
 
     private final class FileContent implements WritableFile {
-        private final List<OverwrittenSector> unsyncedSectors = new ArrayList<>();
+        private final List<UnsyncedWrite> unsyncedWrites = new ArrayList<>();
         private byte[] bytes;
 
         FileContent(byte[] bytes) {
@@ -176,10 +176,7 @@ public final class SimulatedStorage implements Storage {
                 }
                 bytes = Arrays.copyOf(bytes, end);
             }
-            for (int offset = (int) position; offset < end; offset += SECTOR_BYTES) {
-                unsyncedSectors.add(new OverwrittenSector(
-                        offset, Arrays.copyOfRange(bytes, offset, Math.min(end, offset + SECTOR_BYTES))));
-            }
+            unsyncedWrites.add(new UnsyncedWrite((int) position, Arrays.copyOfRange(bytes, (int) position, end)));
             source.get(bytes, (int) position, source.remaining());
         }
 
@@ -189,19 +186,27 @@ public final class SimulatedStorage implements Storage {
             if (isSyncFailing) {
                 throw new IOException("Input/output error");
             }
-            unsyncedSectors.clear();
+            unsyncedWrites.clear();
         }
 
         @Override
         public void close() {}
 
         void loseUnsyncedSectors() {
-            for (OverwrittenSector sector : unsyncedSectors.reversed()) {
-                if (random.nextInt(4) == 0) {
-                    System.arraycopy(sector.previousBytes(), 0, bytes, sector.offset(), sector.previousBytes().length);
+            for (UnsyncedWrite write : unsyncedWrites.reversed()) {
+                byte[] previous = write.previousBytes();
+                for (int offset = 0; offset < previous.length; offset += SECTOR_BYTES) {
+                    if (random.nextInt(4) == 0) {
+                        System.arraycopy(
+                                previous,
+                                offset,
+                                bytes,
+                                write.offset() + offset,
+                                Math.min(SECTOR_BYTES, previous.length - offset));
+                    }
                 }
             }
-            unsyncedSectors.clear();
+            unsyncedWrites.clear();
         }
     }
 }

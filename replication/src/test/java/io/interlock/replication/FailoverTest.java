@@ -1,0 +1,200 @@
+package io.interlock.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.replication.raft.RaftCore;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Failure detection and elections. All durations are simulated time. */
+class FailoverTest {
+    private static final int TRIAL_COUNT = 30;
+
+    enum LeaderFault {
+        KILL(25, (cluster, leader) -> leader.process.kill()),
+        POWER_OFF(135, (cluster, leader) -> leader.process.powerOff()),
+        PAUSE(135, (cluster, leader) -> leader.process.pause()),
+        ISOLATE(135, (cluster, leader) -> cluster.isolateReplica(leader.id)),
+        BLOCK_OUTGOING(
+                135, (cluster, leader) -> cluster.replicas.keySet().forEach(id -> cluster.world.block(leader.id, id))),
+        BLOCK_INCOMING(
+                185, (cluster, leader) -> cluster.replicas.keySet().forEach(id -> cluster.world.block(id, leader.id)));
+
+        final int maxGapMs;
+
+        @SuppressWarnings("ImmutableEnumChecker") // The lambdas capture nothing.
+        final BiConsumer<SimulatedCluster, SimulatedReplica> injector;
+
+        LeaderFault(int maxGapMs, BiConsumer<SimulatedCluster, SimulatedReplica> injector) {
+            this.maxGapMs = maxGapMs;
+            this.injector = injector;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void electsASuccessorWithoutSplitVotes(LeaderFault fault) {
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            SimulatedCluster cluster = new SimulatedCluster(seed, seed % 2 == 0 ? 3 : 5).startAll();
+            cluster.runForMs(100 + seed);
+            SimulatedReplica leader = cluster.getLeader();
+            long term = leader.leaderTerm;
+
+            fault.injector.accept(cluster, leader);
+            long gapMs = cluster.waitUntil(() ->
+                    cluster.findLeader().filter(next -> next.leaderTerm > term).isPresent());
+
+            assertThat(gapMs).as("gap of seed %d", seed).isLessThanOrEqualTo(fault.maxGapMs);
+            assertThat(cluster.getLeader().leaderTerm)
+                    .as("term of seed %d", seed)
+                    .isEqualTo(term + 1);
+        }
+    }
+
+    @Test
+    void failsOverPromptlyAtRoundTripsOf20Ms() {
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            SimulatedCluster cluster = new SimulatedCluster(seed, seed % 2 == 0 ? 3 : 5);
+            cluster.world.setLatency(9_500_000, 10_500_000);
+            cluster.startAll().runForMs(500 + seed);
+            int leaderCount = cluster.history.getLeaderCount();
+
+            cluster.getLeader().process.powerOff();
+
+            assertThat(cluster.waitUntil(() -> cluster.history.getLeaderCount() > leaderCount))
+                    .as("gap of seed %d", seed)
+                    .isLessThanOrEqualTo(220);
+        }
+    }
+
+    @Test
+    void keepsTheLeaderWhileAFollowerFailsAndReturns() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedReplica follower = cluster.listFollowers().getFirst();
+        cluster.runForMs(100);
+        List<Runnable> faults = List.of(
+                follower.process::pause,
+                () -> cluster.isolateReplica(follower.id),
+                () -> cluster.world.partition(follower.id, cluster.getLeader().id),
+                () -> cluster.world.block(cluster.getLeader().id, follower.id));
+
+        for (Runnable fault : faults) {
+            fault.run();
+            cluster.runForMs(3_000);
+            follower.process.resume();
+            cluster.world.heal();
+            cluster.awaitConvergence();
+        }
+
+        assertThat(cluster.history.getLeaderCount()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsTheLeaderWhenAllReplicasPauseTogether() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+
+        cluster.replicas.values().forEach(replica -> replica.process.pause());
+        cluster.runForMs(3_000);
+        cluster.replicas.values().forEach(replica -> replica.process.resume());
+        cluster.runForMs(1_000);
+
+        assertThat(cluster.history.getLeaderCount()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsTheLeaderAndElectsANewOneWhenAllSyncsAreSlowerThanTheTimeout() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 5).startAll();
+
+        cluster.replicas.keySet().forEach(id -> cluster.getDisk(id).setMaxLatencyNs(300_000_000));
+        cluster.runForMs(10_000);
+        assertThat(cluster.history.getLeaderCount()).isEqualTo(1);
+
+        cluster.getLeader().process.kill();
+        cluster.waitUntil(() -> cluster.findLeader().isPresent());
+    }
+
+    @Test
+    void handsOverWhenOnlyTheDiskOfTheLeaderIsSlow() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        cluster.runForMs(100);
+        SimulatedReplica leader = cluster.getLeader();
+        int entryCount = cluster.history.getEntryCount();
+
+        cluster.getDisk(leader.id).setMaxLatencyNs(2_000_000_000);
+        cluster.runForMs(500);
+        assertThat(cluster.history.getEntryCount() - entryCount)
+                .as("commits on the two followers")
+                .isGreaterThan(95);
+
+        cluster.runForMs(1_000);
+        assertThat(cluster.getLeader()).isNotSameAs(leader);
+    }
+
+    @Test
+    void transfersLeadershipOnRequest() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 5).startAll();
+        cluster.runForMs(100);
+        SimulatedReplica leader = cluster.getLeader();
+
+        cluster.awaitSuccess(leader.log.transferLeadership());
+
+        assertThat(cluster.waitUntil(() -> cluster.findLeader().isPresent())).isLessThan(10);
+        assertThat(cluster.getLeader()).isNotSameAs(leader);
+    }
+
+    @Test
+    void losesNoAppendWhenATransferTimesOut() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        cluster.replicas.keySet().forEach(id -> cluster.getDisk(id).setMaxLatencyNs(600_000_000));
+        cluster.runForMs(100);
+
+        assertThat(cluster.awaitFailure(cluster.getLeader().log.transferLeadership()))
+                .hasMessageContaining("timed out");
+
+        cluster.runForMs(2_000);
+        cluster.awaitConvergence();
+        assertThat(cluster.history.getLeaderCount()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesAReadOnAnIsolatedLeader() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedReplica leader = cluster.getLeader();
+        cluster.replicas.values().forEach(replica -> cluster.awaitSuccess(replica.log.awaitReadBarrier()));
+
+        cluster.isolateReplica(leader.id);
+
+        assertThat(cluster.awaitFailure(leader.log.awaitReadBarrier()).getKind())
+                .isEqualTo(ReplicationException.Kind.UNAVAILABLE);
+    }
+
+    @Test
+    void discardsAnAppendOfAnotherTerm() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        cluster.loadBatchSize = 0;
+        cluster.runForMs(100);
+        SimulatedReplica leader = cluster.getLeader();
+        long lastIndex = leader.log.getStatus().lastIndex();
+
+        leader.log.append(leader.leaderTerm - 1, new byte[20]);
+        cluster.runForMs(100);
+
+        assertThat(leader.log.getStatus().lastIndex()).isEqualTo(lastIndex);
+    }
+
+    @Test
+    void stepsDownRatherThanSkipAnAppendBeyondTheBacklogLimit() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        cluster.snapshotIntervalEntries = 50_000;
+        SimulatedReplica leader = cluster.startAll().getLeader();
+
+        IntStream.rangeClosed(0, RaftCore.MAX_UNCOMMITTED_ENTRIES).forEach(i -> leader.appendEntry(12));
+
+        cluster.waitUntil(() -> cluster.history.getLeaderCount() == 2);
+        cluster.awaitConvergence();
+    }
+}
