@@ -135,6 +135,19 @@ class FieldTest {
     }
 
     @Test
+    void answersUnknownOnceRecordOfCommandIsEvicted() {
+        startField(false);
+        sendCommand(createCommand("Q0", SWITCH_STATE_OPEN));
+        setPosition("Q0", Indication.CLOSED);
+        for (int index = 0; index < 1100; index++) {
+            gateway.sendCommand(createCommand("missing" + index, SWITCH_STATE_OPEN));
+        }
+        sendCommand(createCommand("Q0", SWITCH_STATE_OPEN));
+        assertThat(gateway.commandStates).endsWith(COMMAND_STATE_UNKNOWN);
+        assertThat(field.getDeviceState("Q0").closed()).isTrue();
+    }
+
+    @Test
     void waitsForSynchronizer() {
         startField(false);
         sendCommand(createCommand("TIE", SWITCH_STATE_CLOSED).setSynchronize(true));

@@ -1,7 +1,9 @@
 package io.interlock.simulator.control;
 
-/** A failed request with a specific status code. */
-final class HttpStatusException extends RuntimeException {
+import io.interlock.core.InvalidInputException;
+
+/** A request that the caller can correct or repeat, with a status other than 400. */
+final class HttpStatusException extends InvalidInputException {
     private static final long serialVersionUID = 1L;
 
     private final int status;

@@ -9,6 +9,8 @@ import java.util.List;
 /** The parameters of one run. {@code field} and {@code scenarios} are applied before the warm-up, and remain applied. */
 public record BenchSettings(
         WorkloadSettings workload, Settings field, List<Scenario> scenarios, int warmUpSeconds, int durationSeconds) {
+    public static final int STORM_UPDATE_RATE = 150_000;
+
     public BenchSettings {
         if (warmUpSeconds < 0 || durationSeconds < 1) {
             throw new InvalidInputException(

@@ -23,8 +23,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Kills the leader under storm load, and then reads every acknowledged decision back from the survivors. */
 final class StormScene {
-    private static final BenchSettings STORM =
-            new BenchSettings(WorkloadSettings.createStorm(1), new Settings(150_000, 100), List.of(), 8, 15);
+    private static final BenchSettings STORM = new BenchSettings(
+            WorkloadSettings.STORM, new Settings(BenchSettings.STORM_UPDATE_RATE, 100), List.of(), 8, 15);
     /** The kill follows this many commands, which is the middle of the measured interval. */
     private static final int KILL_COMMAND_COUNT =
             STORM.workload().commandRate() * (STORM.warmUpSeconds() + STORM.durationSeconds() / 2);

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns each arrival into one command: the next step of a job that is ready, or the first step of a new job. A step is
- * requested, dispatched, and watched until the device has moved. Drives take seconds, so above a few commands a second
- * for each ten stations the grid has no room for more jobs; the remaining commands are cancelled if permitted.
+ * requested, dispatched, and watched until the device has moved. Drives take seconds, and there is at most one job for
+ * each station, so at high rates most arrivals find no job. Their commands are cancelled if permitted.
  */
 final class Operators {
     private static final int MIN_JOB_LIMIT = 40;

@@ -11,17 +11,15 @@ import io.interlock.core.InvalidInputException;
  */
 public record WorkloadSettings(
         int operatorCount, int commandRate, int mistakePercent, int dispatchDelayMs, int heldPermitCount, long seed) {
+    /** The peak of a storm restoration. */
+    public static final WorkloadSettings STORM = new WorkloadSettings(40, 60, 10, 250, 0, 1);
+
     public WorkloadSettings {
         checkRange("the number of operators", operatorCount, 1, 10_000);
         checkRange("the command rate", commandRate, 1, 200_000);
         checkRange("the percentage of mistakes", mistakePercent, 0, 100);
         checkRange("the dispatch delay", dispatchDelayMs, 0, 60_000);
         checkRange("the number of held permits", heldPermitCount, 0, 100_000);
-    }
-
-    /** Returns the peak of a storm restoration. */
-    public static WorkloadSettings createStorm(long seed) {
-        return new WorkloadSettings(40, 60, 10, 250, 0, seed);
     }
 
     private static void checkRange(String parameter, int value, int minimum, int maximum) {

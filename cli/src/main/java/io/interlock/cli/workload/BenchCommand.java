@@ -1,0 +1,171 @@
+package io.interlock.cli.workload;
+
+import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
+import io.interlock.cli.deployment.LocalClusterMixin;
+import io.interlock.client.ClusterFile;
+import io.interlock.client.InterlockClient;
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.generator.GridGenerator;
+import io.interlock.deployment.LocalCluster;
+import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.simulator.ControlMessages.Scenario;
+import io.interlock.protocol.simulator.ControlMessages.Settings;
+import io.interlock.workload.SimulatorClient;
+import io.interlock.workload.bench.BenchReport;
+import io.interlock.workload.bench.BenchSettings;
+import io.interlock.workload.bench.Benchmark;
+import io.interlock.workload.bench.ReportFormatter;
+import io.interlock.workload.operator.WorkloadSettings;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code interlock bench}. Results of different versions are compared, so the options and their defaults are stable. */
+@AutoService(Subcommand.class)
+@Command(
+        name = "bench",
+        description = "Measure a cluster under storm load. Exits with 1 after an accident or a verification mismatch.",
+        sortOptions = false)
+public final class BenchCommand implements Subcommand {
+    private static final String DEFAULT = " Default: ${DEFAULT-VALUE}.";
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            description = "The cluster.json of a running cluster. Default: start one.")
+    @Nullable
+    Path clusterFile;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "Measured time." + DEFAULT)
+    int durationSeconds = 60;
+
+    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Load before it, reported separately." + DEFAULT)
+    int warmUpSeconds = 10;
+
+    @Option(
+            names = "--command-rate",
+            paramLabel = "N",
+            description = "Commands per second, without dispatches." + DEFAULT)
+    int commandRate = WorkloadSettings.STORM.commandRate();
+
+    @Option(names = "--update-rate", paramLabel = "N", description = "Field updates per second." + DEFAULT)
+    int updateRate = BenchSettings.STORM_UPDATE_RATE;
+
+    @Option(names = "--operators", paramLabel = "N", description = "Users that send commands." + DEFAULT)
+    int operatorCount = WorkloadSettings.STORM.operatorCount();
+
+    @Option(
+            names = "--mistakes",
+            paramLabel = "PERCENT",
+            description = "Commands out of order or for a wrong device." + DEFAULT)
+    int mistakePercent = WorkloadSettings.STORM.mistakePercent();
+
+    @Option(
+            names = "--dispatch-delay",
+            paramLabel = "MS",
+            description = "Time from a permit to its dispatch." + DEFAULT)
+    int dispatchDelayMs = WorkloadSettings.STORM.dispatchDelayMs();
+
+    @Option(names = "--held-permits", paramLabel = "N", description = "Further permits kept outstanding." + DEFAULT)
+    int heldPermitCount;
+
+    @Option(names = "--scenario", paramLabel = "NAME", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+    List<Scenario> scenarios = new ArrayList<>();
+
+    @Option(
+            names = "--seed",
+            paramLabel = "S",
+            description = "Seed of the grid, the scenarios and the operators." + DEFAULT)
+    long seed = WorkloadSettings.STORM.seed();
+
+    @Option(names = "--json", description = "Print the report as JSON.")
+    boolean isJson;
+
+    @Option(names = "--stations", paramLabel = "N", description = "Size of the generated grid." + DEFAULT)
+    int stationCount = 420;
+
+    @Option(names = "--model", paramLabel = "FILE", description = "A model to use instead of a generated grid.")
+    @Nullable
+    Path modelFile;
+
+    @Option(
+            names = "--directory",
+            paramLabel = "DIRECTORY",
+            description = "Keeps data and logs. Default: a temporary one.")
+    @Nullable
+    Path directory;
+
+    @Mixin
+    LocalClusterMixin localCluster = new LocalClusterMixin();
+
+    @Spec
+    CommandSpec specification;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        BenchSettings settings = new BenchSettings(
+                new WorkloadSettings(
+                        operatorCount, commandRate, mistakePercent, dispatchDelayMs, heldPermitCount, seed),
+                new Settings(updateRate, null),
+                scenarios,
+                warmUpSeconds,
+                durationSeconds);
+        rejectCombination("--model", Stream.of("--stations"));
+        rejectCombination(
+                "--cluster",
+                Stream.concat(
+                        Stream.of("--stations", "--model", "--directory"),
+                        CommandSpec.forAnnotatedObject(new LocalClusterMixin()).optionsMap().keySet().stream()));
+        if (clusterFile != null) {
+            return measureCluster(Json.read(clusterFile, ClusterFile.class), Map.of(), settings);
+        }
+        try (ClusterWorkspace workspace = new ClusterWorkspace(directory)) {
+            Path model =
+                    modelFile != null ? modelFile : workspace.writeModel(GridGenerator.generate(stationCount, seed));
+            printProgress("Starting a cluster in " + workspace.getClusterDirectory());
+            LocalCluster cluster =
+                    workspace.startCluster(localCluster.createOptions(model, workspace.getClusterDirectory()));
+            Map<String, Long> processIds = new LinkedHashMap<>();
+            cluster.getProcesses().forEach((name, process) -> processIds.put(name, process.getPid()));
+            return measureCluster(cluster.getClusterFile(), processIds, settings);
+        }
+    }
+
+    private int measureCluster(ClusterFile cluster, Map<String, Long> processIds, BenchSettings settings)
+            throws InterruptedException {
+        printProgress("Running for " + warmUpSeconds + " + " + durationSeconds + " s");
+        try (InterlockClient client = InterlockClient.connect(cluster);
+                SimulatorClient simulator = new SimulatorClient(cluster)) {
+            BenchReport report =
+                    new Benchmark(cluster, client, simulator, processIds).runBenchmark(settings, exchange -> {});
+            specification
+                    .commandLine()
+                    .getOut()
+                    .println((isJson ? Json.format(report) : ReportFormatter.formatReport(report)).stripTrailing());
+            return report.safety().hasViolation() ? 1 : 0;
+        }
+    }
+
+    private void rejectCombination(String option, Stream<String> excludedOptions) {
+        var parseResult = specification.commandLine().getParseResult();
+        List<String> conflicts =
+                excludedOptions.filter(parseResult::hasMatchedOption).toList();
+        if (parseResult.hasMatchedOption(option) && !conflicts.isEmpty()) {
+            throw new InvalidInputException(option + " cannot be combined with " + String.join(", ", conflicts));
+        }
+    }
+
+    private void printProgress(String text) {
+        specification.commandLine().getErr().println(text);
+    }
+}
