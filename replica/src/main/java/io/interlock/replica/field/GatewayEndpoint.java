@@ -42,7 +42,7 @@ public final class GatewayEndpoint implements CommitListener {
     private @Nullable Leadership leadership;
     private long nextProblemLogNs;
 
-    private record Leadership(Sequencer sequencer, CatalogProvider catalog) {}
+    private record Leadership(Sequencer sequencer, CatalogProvider catalog, StreamSelector streams) {}
 
     public GatewayEndpoint(ReplicaContext context) {
         this.context = context;
@@ -68,7 +68,10 @@ public final class GatewayEndpoint implements CommitListener {
 
     /** Announces the leader. An entry of its term must be committed. */
     public void startLeading(Sequencer sequencer) {
-        leadership = createLeadership(sequencer);
+        leadership = createLeadership(
+                sequencer,
+                new StreamSelector(
+                        station -> sequencer.getSpeculativeState().findStationEpoch(station), this::requestSnapshot));
         sessionByGateway.values().forEach(this::initializeSession);
     }
 
@@ -83,7 +86,7 @@ public final class GatewayEndpoint implements CommitListener {
             return;
         }
         if (effects.modelChanged()) {
-            leadership = createLeadership(leadership.sequencer());
+            leadership = createLeadership(leadership.sequencer(), leadership.streams());
             sessionByGateway.values().forEach(this::sendHeartbeat);
         }
         for (FieldCommand command : effects.fieldCommands()) {
@@ -119,11 +122,12 @@ public final class GatewayEndpoint implements CommitListener {
         }
     }
 
-    private Leadership createLeadership(Sequencer sequencer) {
+    private Leadership createLeadership(Sequencer sequencer, StreamSelector streams) {
         return new Leadership(
                 sequencer,
                 new CatalogProvider(
-                        context.committed().getState(), context.settings().liveVoltagePercent()));
+                        context.committed().getState(), context.settings().liveVoltagePercent()),
+                streams);
     }
 
     private void handleBatch(Leadership leader, GatewaySession session, ReportBatch batch, int frameBytes) {
@@ -134,7 +138,7 @@ public final class GatewayEndpoint implements CommitListener {
         }
         TelemetryBatch telemetry = new TelemetryBatch(
                 session.getGatewayId(),
-                batch.reports(),
+                leader.streams().selectReports(session.getGatewayId(), batch),
                 listStations(batch, true),
                 listStations(batch, false),
                 batch.hasAllLinks());
@@ -166,8 +170,16 @@ public final class GatewayEndpoint implements CommitListener {
         }
     }
 
+    private void requestSnapshot(String gatewayId, String station) {
+        GatewaySession session = sessionByGateway.get(gatewayId);
+        if (session != null) {
+            session.sendMessage(new ReplicaToGateway.SnapshotRequest(List.of(station)));
+        }
+    }
+
     private void logLinkLoss(String gatewayId) {
         if (leadership != null) {
+            leadership.streams().removeGateway(gatewayId);
             leadership
                     .sequencer()
                     .submitTelemetry(new TelemetryBatch(gatewayId, List.of(), List.of(), List.of(), true), () -> {});

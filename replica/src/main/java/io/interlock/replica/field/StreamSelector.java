@@ -1,0 +1,122 @@
+package io.interlock.replica.field;
+
+import io.interlock.core.telemetry.StationReport;
+import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
+import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses, for one term, which gateway to follow for each station whose gateways report separate streams (IEC 104).
+ *
+ * <p>The other gateway is a hot standby. It takes over when the selected one loses its link, or falls behind it. A
+ * takeover changes the station's epoch, and with it the section versions and the gateway that executes commands, so the
+ * choice is sticky. Safety does not rest on it: the state adopts another epoch only if that cannot revert a reading.
+ */
+final class StreamSelector {
+    /** Exceeds the longest interrogation interval, by which two healthy streams can differ. */
+    private static final long MAX_LAG_MS = 700;
+
+    private final Function<String, @Nullable Long> appliedEpochLookup;
+    private final BiConsumer<String, String> snapshotRequester;
+    private final Map<String, Selection> selectionByStation = new LinkedHashMap<>();
+
+    private static final class Selection {
+        final NavigableSet<String> linkedGateways = new TreeSet<>();
+
+        @Nullable
+        String gateway;
+
+        /** The selected gateway's latest watermark; until one is selected, the first watermark of any. */
+        @Nullable
+        Long watermarkMs;
+
+        boolean hasLostLink() {
+            return gateway != null && !linkedGateways.contains(gateway);
+        }
+    }
+
+    /** {@code snapshotRequester} takes a gateway id and a station id. */
+    StreamSelector(Function<String, @Nullable Long> appliedEpochLookup, BiConsumer<String, String> snapshotRequester) {
+        this.appliedEpochLookup = appliedEpochLookup;
+        this.snapshotRequester = snapshotRequester;
+    }
+
+    /** Returns the reports of {@code batch} less those of the stations for which {@code gateway} is the standby. */
+    List<StationReport> selectReports(String gateway, ReportBatch batch) {
+        if (batch.hasAllLinks()) {
+            selectionByStation.values().forEach(selection -> selection.linkedGateways.remove(gateway));
+        }
+        for (LinkState link : batch.links()) {
+            if (link.isUp() && link.hasPrivateStream()) {
+                selectionByStation
+                        .computeIfAbsent(link.station(), station -> new Selection())
+                        .linkedGateways
+                        .add(gateway);
+            }
+        }
+        List<StationReport> reports = new ArrayList<>(batch.reports().size());
+        for (StationReport report : batch.reports()) {
+            Selection selection = selectionByStation.get(report.station());
+            if (selection == null || selection.linkedGateways.isEmpty() || acceptReport(selection, gateway, report)) {
+                reports.add(report);
+            }
+        }
+        for (LinkState link : batch.links()) {
+            if (!link.isUp()) {
+                removeLink(gateway, link.station());
+            }
+        }
+        if (batch.hasAllLinks()) {
+            new LinkedHashMap<>(selectionByStation).forEach(this::failOverIfUnlinked);
+        }
+        return reports;
+    }
+
+    void removeGateway(String gateway) {
+        List.copyOf(selectionByStation.keySet()).forEach(station -> removeLink(gateway, station));
+    }
+
+    private boolean acceptReport(Selection selection, String gateway, StationReport report) {
+        if (selection.hasLostLink()) {
+            selection.gateway = gateway;
+        } else if (selection.gateway == null) {
+            Long appliedEpoch = appliedEpochLookup.apply(report.station());
+            if (appliedEpoch == null || appliedEpoch == report.epoch()) {
+                selection.gateway = gateway;
+            }
+        }
+        StationReport.Watermark watermark = report.watermark();
+        if (watermark != null) {
+            if (selection.watermarkMs != null && watermark.logTimeMs() - selection.watermarkMs > MAX_LAG_MS) {
+                selection.gateway = gateway;
+            }
+            if (selection.watermarkMs == null || gateway.equals(selection.gateway)) {
+                selection.watermarkMs = watermark.logTimeMs();
+            }
+        }
+        return gateway.equals(selection.gateway);
+    }
+
+    private void removeLink(String gateway, String station) {
+        Selection selection = selectionByStation.get(station);
+        if (selection != null) {
+            selection.linkedGateways.remove(gateway);
+            failOverIfUnlinked(station, selection);
+        }
+    }
+
+    private void failOverIfUnlinked(String station, Selection selection) {
+        if (selection.hasLostLink() && !selection.linkedGateways.isEmpty()) {
+            selection.gateway = selection.linkedGateways.first();
+            snapshotRequester.accept(selection.gateway, station);
+        }
+    }
+}
