@@ -21,7 +21,7 @@ public final class CertificateIssuer {
         this.authority = authority;
     }
 
-    static CertificateIssuer create(Path authorityDirectory) {
+    public static CertificateIssuer create(Path authorityDirectory) {
         CertificateAuthority authority = CertificateAuthority.generate();
         writeCredentials(
                 authority.getCredentials(),

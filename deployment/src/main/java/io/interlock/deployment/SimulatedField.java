@@ -21,7 +21,7 @@ public final class SimulatedField {
     /**
      * Settings that may change between runs.
      *
-     * @param iec104Ports a port for each of the first stations of the model, which then speak IEC 104
+     * @param iec104Ports a port for each of the first stations that have points, which then speak IEC 104
      * @param isRecorded whether each process records its events in {@code NAME.jsonl}
      */
     public record Settings(
@@ -65,7 +65,8 @@ public final class SimulatedField {
 
     /** Returns the configuration file of each simulator process, by process name. */
     public Map<String, Path> writeConfigurations(Settings settings) {
-        List<HostedStation> stations = assignGateways(deployment, model);
+        List<HostedStation> stations = new Iec104Wiring(directory, deployment, model)
+                .convertStations(assignGateways(deployment, model), simulator.hostName(), settings.iec104Ports());
         var grid = new SimulatorConfiguration.Grid(
                 directory.getModelFile().getFileName(),
                 Path.of("field.state"),

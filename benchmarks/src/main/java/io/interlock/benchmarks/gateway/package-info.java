@@ -1,0 +1,2 @@
+/** The throughput and latency of one gateway. */
+package io.interlock.benchmarks.gateway;
