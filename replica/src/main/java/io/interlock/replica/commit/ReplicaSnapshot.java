@@ -29,7 +29,7 @@ public record ReplicaSnapshot(long archivedVersion, byte[] state) {
         return BinaryCodec.encode(captureState(state, 0));
     }
 
-    InterlockState restoreState(ModelCache models) {
+    public InterlockState restoreState(ModelCache models) {
         InterlockState restored = InterlockState.fromSnapshot(BinaryCodec.decode(state, StateSnapshot.class), models);
         restored.getProposedModels().forEach(models::prepareModel);
         return restored;

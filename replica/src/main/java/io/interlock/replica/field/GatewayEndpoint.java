@@ -190,7 +190,13 @@ public final class GatewayEndpoint implements CommitListener {
         if (session.tryStartCatalogTransfer()) {
             context.environment().backgroundExecutor().execute(() -> {
                 byte[] frame = catalog.encodeCatalog();
-                context.getLoop().execute(() -> session.finishCatalogTransfer(frame));
+                context.getLoop().execute(() -> {
+                    session.finishCatalogTransfer(frame);
+                    if (leadership != null && !leadership.catalog().equals(catalog)) {
+                        // A request for the newer catalog may have been ignored during the transfer.
+                        sendCatalog(leadership.catalog(), session);
+                    }
+                });
             });
         }
     }

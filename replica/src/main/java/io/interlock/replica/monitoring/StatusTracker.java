@@ -70,10 +70,13 @@ public final class StatusTracker implements CommitListener {
 
     /** Call on the state thread after entries were applied, or a bound on log time was learned. */
     public void publishStateSummary() {
+        InterlockState state = committed.getState();
+        if (!state.isBootstrapped()) {
+            return;
+        }
         if (hasFieldChanged) {
             publishFieldSummary();
         }
-        InterlockState state = committed.getState();
         long nowNs = environment.stateLoop().getMonotonicTimeNs();
         OptionalLong logTimeMs = bounds.getUpperBoundMs(state.getTerm(), nowNs);
         Long createdNs = stateSummary.createdNs();

@@ -1,0 +1,155 @@
+package io.interlock.replica.simulation;
+
+import io.interlock.archive.Archive;
+import io.interlock.archive.BackupFile;
+import io.interlock.archive.History;
+import io.interlock.archive.store.MemoryStore;
+import io.interlock.replica.Replica;
+import io.interlock.replica.ReplicaEnvironment;
+import io.interlock.replica.ReplicaService;
+import io.interlock.replica.ReplicaSettings;
+import io.interlock.replication.ReplicatedLog;
+import io.interlock.replication.ReplicatedLogs;
+import io.interlock.replication.ReplicationEnvironment;
+import io.interlock.replication.ReplicationSettings;
+import io.interlock.replication.storage.SimulatedStorage;
+import io.interlock.transport.Identity;
+import io.interlock.transport.Network;
+import io.interlock.transport.simulation.SimulatedProcess;
+import io.interlock.transport.simulation.SimulatedWorld;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.ByteArrayInputStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** A machine with a disk, on which the production replica and its log run in simulated processes. */
+public final class SimulatedReplica {
+    /** Small, so that short runs compact the log and install snapshots. */
+    private static final int SNAPSHOT_INTERVAL_ENTRIES = 100;
+
+    private final SimulatedWorld world;
+    private final String id;
+    private final Map<String, String> peerAddresses;
+    private final List<LogObserver> observers;
+    private final SimulatedStorage logStorage;
+
+    private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
+
+    private MemoryStore archiveStore = new MemoryStore();
+    private MemoryStore historyStore = new MemoryStore();
+    private SimulatedProcess process;
+    private ReplicaEnvironment environment;
+    private ReplicaService service;
+
+    SimulatedReplica(SimulatedWorld world, String id, Map<String, String> peerAddresses, List<LogObserver> observers) {
+        this.world = world;
+        this.id = id;
+        this.peerAddresses = peerAddresses;
+        this.observers = observers;
+        logStorage = new SimulatedStorage(world.createRandom().nextLong());
+    }
+
+    public static String formatPeerAddress(String replicaId) {
+        return replicaId + ":1";
+    }
+
+    public String getId() {
+        return id;
+    }
+
+    public String getGatewayAddress() {
+        return id + ":2";
+    }
+
+    public SimulatedProcess getProcess() {
+        return process;
+    }
+
+    public SimulatedStorage getLogStorage() {
+        return logStorage;
+    }
+
+    public ReplicaService getService() {
+        return service;
+    }
+
+    public Archive getArchive() {
+        return environment.archive();
+    }
+
+    /** Returns a counter, summed over all processes of this machine. */
+    public long getCount(String counterName) {
+        return (long) meterRegistry.get(counterName).counter().count();
+    }
+
+    public boolean isReady() {
+        return process.isAlive() && service.getStatus().ready();
+    }
+
+    /** Starts a process, unless one is running. Its wall clock is wrong by up to a day. */
+    public void start() {
+        if (process != null && process.isAlive()) {
+            return;
+        }
+        process = world.startProcess(id);
+        Network network = process.createNetwork(new Identity(Identity.Role.REPLICA, id));
+        Executor diskExecutor = logStorage.createExecutor(process);
+        RandomGenerator random = world.createRandom();
+        long wallOffsetMs =
+                1_800_000_000_000L + random.nextLong(Duration.ofDays(1).toMillis());
+        ReplicatedLog log = ReplicatedLogs.create(
+                new ReplicationSettings(
+                        id,
+                        formatPeerAddress(id),
+                        peerAddresses,
+                        ReplicationSettings.DEFAULT_LEADER_TIMEOUT_MS,
+                        SNAPSHOT_INTERVAL_ENTRIES),
+                new ReplicationEnvironment(process, process, diskExecutor, diskExecutor, network, logStorage, random));
+        environment = new ReplicaEnvironment(
+                process,
+                diskExecutor,
+                diskExecutor,
+                network,
+                new ObservedLog(process, log, observers),
+                new Archive(archiveStore),
+                new History(historyStore, Duration.ofHours(1)),
+                () -> Instant.ofEpochMilli(wallOffsetMs).plusNanos(world.getTimeNs()),
+                random,
+                meterRegistry,
+                (message, cause) -> world.schedule(0, () -> {
+                    throw new AssertionError(id + " stopped: " + message, cause);
+                }));
+        service = Replica.start(ReplicaSettings.of(id, getGatewayAddress()), environment)
+                .getService();
+    }
+
+    public void cutPower() {
+        process.powerOff();
+        logStorage.crash();
+        archiveStore.discardUnsyncedWrites();
+        historyStore.discardUnsyncedWrites();
+    }
+
+    public void wipeDisk() {
+        logStorage.replaceFiles(Map.of());
+        archiveStore = new MemoryStore();
+        historyStore = new MemoryStore();
+    }
+
+    void bootstrapLog(long incarnation, byte[] snapshot) {
+        ReplicatedLogs.bootstrap(logStorage, id, incarnation, peerAddresses, snapshot);
+    }
+
+    /** Replaces the disk with the content of {@code backup}, and returns the snapshot in it. */
+    public byte[] restoreBackup(long incarnation, byte[] backup) {
+        wipeDisk();
+        byte[] snapshot = BackupFile.read(new ByteArrayInputStream(backup), new Archive(archiveStore));
+        bootstrapLog(incarnation, snapshot);
+        return snapshot;
+    }
+}
