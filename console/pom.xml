@@ -7,12 +7,12 @@
     <version>1.0.0</version>
   </parent>
   <artifactId>interlock-console</artifactId>
-  <description>Control-room console: static assets and single-line diagram layout.</description>
+  <description>Control-room console: static assets, views of the grid and single-line diagram layout.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-core</artifactId>
+      <artifactId>interlock-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

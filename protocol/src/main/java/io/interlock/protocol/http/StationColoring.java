@@ -18,4 +18,14 @@ public record StationColoring(
         Map<String, Reading> readings,
         List<Permit> permits,
         List<Tag> tags,
-        List<String> sensorsOutOfService) {}
+        List<String> sensorsOutOfService) {
+    /** Compares everything but the version and the link's age, which change continuously. */
+    public boolean hasSameContent(StationColoring other) {
+        return link.status() == other.link.status()
+                && sections.equals(other.sections)
+                && readings.equals(other.readings)
+                && permits.equals(other.permits)
+                && tags.equals(other.tags)
+                && sensorsOutOfService.equals(other.sensorsOutOfService);
+    }
+}

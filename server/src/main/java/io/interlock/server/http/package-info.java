@@ -1,2 +1,2 @@
-/** The HTTP API of a replica: server, route table, authentication, event stream and API description. */
+/** The HTTP server of a replica: settings, authentication and start-up. */
 package io.interlock.server.http;

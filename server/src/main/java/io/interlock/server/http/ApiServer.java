@@ -1,0 +1,155 @@
+package io.interlock.server.http;
+
+import io.interlock.replica.ReplicaService;
+import io.interlock.transport.Addresses;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.vertx.core.buffer.Buffer;
+import java.util.concurrent.CompletionException;
+import io.interlock.server.http.events.EventHub;
+import java.util.concurrent.ExecutorService;
+import io.interlock.protocol.codec.FileAccess;
+import io.vertx.core.http.HttpServerOptions;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import io.interlock.core.InvalidInputException;
+import java.nio.file.Path;
+import io.interlock.server.http.routing.ProblemException;
+import io.interlock.server.http.routing.RequestDispatcher;
+import io.interlock.server.http.routes.RouteTable;
+import java.util.function.Supplier;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.net.UnknownHostException;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.PemKeyCertOptions;
+
+/** Serves the API and the console of one replica over HTTP/1.1 and HTTP/2. */
+public final class ApiServer implements AutoCloseable {
+    private static final int MAX_CONNECTIONS = 4096;
+    private static final int MAX_STREAMS_PER_CONNECTION = 4096;
+    private static final int MAX_HEADER_BYTES = 16 << 10;
+    private static final int MAX_PEM_BYTES = 1 << 20;
+    private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
+    private static final int IDLE_TIMEOUT_SECONDS = 300;
+    private static final int WORKER_COUNT = 6;
+    private static final int WORKER_QUEUE_CAPACITY = 2048;
+
+    private final Vertx vertx;
+    private final ExecutorService workers = createWorkers();
+    private final EventHub eventHub;
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
+    private ApiServer(ReplicaService service) {
+        vertx = Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(eventLoopCount)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        eventHub = EventHub.start(service);
+    }
+
+    /** Warms up the command path and then listens. Throws {@link InvalidInputException} for unusable settings. */
+    public static ApiServer start(HttpSettings settings, ReplicaService service, PrometheusMeterRegistry registry) {
+        HttpServerOptions options = createOptions(settings);
+        ApiServer server = new ApiServer(service);
+        try {
+            RequestDispatcher dispatcher = new RequestDispatcher(
+                    RouteTable.createRoutes(service, server.workers, server.eventHub, registry, settings.peerUrls()),
+                    new Authenticator(service, settings.oidc(), server.workers)::authenticateToken,
+                    () -> service.getStatus().role().name(),
+                    registry);
+            WarmUp.exerciseCommandPath(server.vertx);
+            server.startListening(options, dispatcher);
+            return server;
+        } catch (RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        eventHub.close();
+        vertx.close().await();
+        workers.shutdownNow();
+    }
+
+    static boolean isLoopback(String host) {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
+        } catch (UnknownHostException e) {
+            return false;
+        }
+    }
+
+    private void startListening(HttpServerOptions options, RequestDispatcher dispatcher) {
+        Supplier<Deployable> listener = () -> context -> vertx.createHttpServer(options)
+                .connectionHandler(this::countConnection)
+                .invalidRequestHandler(RequestDispatcher::rejectInvalidRequest)
+                .requestHandler(dispatcher)
+                .listen();
+        try {
+            vertx.deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount))
+                    .toCompletionStage().toCompletableFuture().join();
+        } catch (CompletionException e) {
+            throw new InvalidInputException(
+                    "cannot serve HTTP on %s:%d: %s".formatted(options.getHost(), options.getPort(), e.getMessage()), e);
+        }
+    }
+
+    private void countConnection(HttpConnection connection) {
+        connection.closeHandler(ignored -> connectionCount.decrementAndGet());
+        if (connectionCount.incrementAndGet() > MAX_CONNECTIONS) {
+            connection.close();
+        }
+    }
+
+    private static HttpServerOptions createOptions(HttpSettings settings) {
+        InetSocketAddress address = Addresses.parse(settings.address());
+        HttpServerOptions options = new HttpServerOptions()
+                .setHost(address.getHostString())
+                .setPort(address.getPort())
+                .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
+                .setHandle100ContinueAutomatically(true)
+                .setMaxInitialLineLength(MAX_HEADER_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
+                .setInitialSettings(new Http2Settings()
+                        .setMaxConcurrentStreams(MAX_STREAMS_PER_CONNECTION)
+                        .setMaxHeaderListSize(2L * MAX_HEADER_BYTES));
+        if (settings.certificate() != null && settings.privateKey() != null) {
+            return options.setSsl(true)
+                    .setUseAlpn(true)
+                    .setKeyCertOptions(new PemKeyCertOptions()
+                            .setCertValue(readPem(settings.certificate()))
+                            .setKeyValue(readPem(settings.privateKey())));
+        }
+        if (!isLoopback(address.getHostString())) {
+            throw new InvalidInputException("http.address \"%s\" is not a loopback address, so it requires http.certificate and http.privateKey"
+                    .formatted(settings.address()));
+        }
+        return options;
+    }
+
+    private static Buffer readPem(Path file) {
+        return Buffer.buffer(FileAccess.readBytes(file, MAX_PEM_BYTES));
+    }
+
+    private static ExecutorService createWorkers() {
+        return new ThreadPoolExecutor(
+                WORKER_COUNT, WORKER_COUNT, 0, TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(WORKER_QUEUE_CAPACITY),
+                Thread.ofPlatform().name("http-worker-", 0).daemon().factory(),
+                (task, executor) -> {
+                    throw new ProblemException(429, "This replica has " + WORKER_QUEUE_CAPACITY + " reads waiting");
+                });
+    }
+}

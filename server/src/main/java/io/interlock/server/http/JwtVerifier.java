@@ -1,0 +1,108 @@
+package io.interlock.server.http;
+
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.time.Instant;
+import io.interlock.core.InvalidInputException;
+import java.util.List;
+import java.net.MalformedURLException;
+import java.util.Map;
+import io.interlock.server.http.routing.ProblemException;
+import java.util.Set;
+import java.net.URI;
+import static java.util.Objects.requireNonNullElse;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.jwk.source.RateLimitReachedException;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import java.net.URL;
+import java.text.ParseException;
+
+/** Verifies the signature, issuer, audience and lifetime of an OpenID Connect provider's JWTs. Thread-safe. */
+final class JwtVerifier {
+    private static final int MAX_CACHED_TOKENS = 4096;
+    private static final Duration CACHE_LIFETIME = Duration.ofMinutes(1);
+
+    /** Cached signing keys stay usable this long while the provider is unreachable. */
+    private static final Duration PROVIDER_OUTAGE_TOLERANCE = Duration.ofHours(12);
+
+    private record VerifiedToken(String user, Instant validUntil) {}
+
+    private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+    private final Map<String, VerifiedToken> cache = new ConcurrentHashMap<>();
+    private final String userClaim;
+    private final Executor workers;
+
+    JwtVerifier(OidcSettings settings, Executor workers) {
+        this.workers = workers;
+        userClaim = requireNonNullElse(settings.userClaim(), "sub");
+        JWKSource<SecurityContext> keys = JWKSourceBuilder.create(parseKeysUrl(settings.jwksUrl()))
+                .outageTolerant(PROVIDER_OUTAGE_TOLERANCE.toMillis())
+                .build();
+        processor.setJWSKeySelector(new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys));
+        processor.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
+                settings.audience(), new JWTClaimsSet.Builder().issuer(settings.issuer()).build(), Set.of("exp", userClaim)));
+    }
+
+    /** Local tokens are hexadecimal. A JWT starts with the Base64 form of its header's opening brace and quote. */
+    static boolean isJwt(String token) {
+        return token.startsWith("eyJ");
+    }
+
+    /** Returns the user name in {@code token}. For a recently verified token, the future is already complete. */
+    CompletableFuture<String> verifyToken(String token) {
+        VerifiedToken cached = cache.get(token);
+        return cached != null && Instant.now().isBefore(cached.validUntil())
+                ? CompletableFuture.completedFuture(cached.user())
+                : CompletableFuture.supplyAsync(() -> verifyAndCache(token), workers);
+    }
+
+    private String verifyAndCache(String token) {
+        try {
+            JWTClaimsSet claims = processor.process(token, null);
+            String user = claims.getStringClaim(userClaim);
+            if (user == null || claims.getExpirationTime() == null) {
+                throw new BadJOSEException("claim \"exp\" or \"" + userClaim + "\" is null");
+            }
+            if (cache.size() >= MAX_CACHED_TOKENS) {
+                cache.clear();
+            }
+            Instant validUntil = Collections.min(List.of(claims.getExpirationTime().toInstant(), Instant.now().plus(CACHE_LIFETIME)));
+            cache.put(token, new VerifiedToken(user, validUntil));
+            return user;
+        } catch (RateLimitReachedException e) {
+            throw new ProblemException(401, "The JWT is invalid: its signing key is unknown");
+        } catch (KeySourceException e) {
+            throw new ProblemException(503, "Cannot load the keys of the OIDC provider: " + e.getMessage());
+        } catch (ParseException | BadJOSEException | JOSEException e) {
+            throw new ProblemException(401, "The JWT is invalid: " + e.getMessage());
+        }
+    }
+
+    private static URL parseKeysUrl(String text) {
+        try {
+            URL url = URI.create(text).toURL();
+            boolean isLocalHttp = url.getProtocol().equals("http") && ApiServer.isLoopback(url.getHost());
+            if (!url.getProtocol().equals("https") && !isLocalHttp) {
+                throw new InvalidInputException("oidc.jwksUrl \"" + text + "\" must use HTTPS");
+            }
+            return url;
+        } catch (MalformedURLException | IllegalArgumentException e) {
+            throw new InvalidInputException("oidc.jwksUrl \"" + text + "\" is not a URL", e);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.interlock.server.http.events;
+
+import io.interlock.core.api.AdminChange;
+import java.util.Arrays;
+import io.vertx.core.buffer.Buffer;
+import java.util.stream.Collectors;
+import io.interlock.core.api.Decision;
+import java.util.EnumSet;
+import io.interlock.protocol.codec.Json;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.RuleOverride;
+import java.util.Set;
+import io.interlock.core.api.Tag;
+
+/** The name of a server-sent event. */
+enum EventType {
+    DECISION,
+    PERMIT,
+    OVERRIDE,
+    TAG,
+    CHANGE,
+    COLORS,
+    LINK,
+    OVERVIEW,
+    STATION,
+    HEARTBEAT;
+
+    static Set<EventType> getDefaults() {
+        return EnumSet.range(DECISION, LINK);
+    }
+
+    static Set<EventType> parseList(String text) {
+        return Arrays.stream(text.split(",", -1))
+                .map(name -> valueOf(name.strip().toUpperCase(Locale.ROOT)))
+                .collect(Collectors.toCollection(() -> EnumSet.noneOf(EventType.class)));
+    }
+
+    /** Returns null for a resource that is not published. */
+    static @Nullable EventType findFor(Resource resource) {
+        return switch (resource) {
+            case Decision decision -> DECISION;
+            case Permit permit -> PERMIT;
+            case RuleOverride override -> OVERRIDE;
+            case Tag tag -> TAG;
+            case AdminChange change -> CHANGE;
+            default -> null;
+        };
+    }
+
+    /** Encodes one event. Compact JSON has no line break, so it fits one {@code data} line. */
+    Buffer encodeEvent(Object data) {
+        return Buffer.buffer("event: " + name().toLowerCase(Locale.ROOT) + "\ndata: ")
+                .appendBytes(Json.write(data))
+                .appendString("\n\n");
+    }
+}

@@ -1,0 +1,98 @@
+package io.interlock.server.http.routes;
+
+import io.interlock.protocol.http.ApiHeaders;
+import java.util.concurrent.CompletableFuture;
+import io.interlock.server.http.routing.Content;
+import io.interlock.core.api.Decision;
+import io.interlock.archive.DecisionExport;
+import io.interlock.core.api.DecisionPage;
+import io.interlock.archive.DecisionQuery;
+import io.interlock.server.http.routing.Exchange;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.time.OffsetDateTime;
+import io.interlock.core.api.Outcome;
+import java.io.OutputStream;
+import io.interlock.core.api.RejectedException;
+import io.interlock.server.http.routing.Route;
+import java.io.UncheckedIOException;
+import static java.util.Objects.requireNonNullElse;
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import io.interlock.server.http.routing.Route.Access;
+import io.interlock.replica.ReplicaService.Consistency;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+
+/** Lookup, search and export of logged decisions. */
+final class DecisionRoutes {
+    private static final int DEFAULT_LIMIT = 100;
+    private static final String JSON_LINES = "application/x-ndjson";
+
+    private final RouteContext context;
+
+    DecisionRoutes(RouteContext context) {
+        this.context = context;
+    }
+
+    List<Route> createRoutes() {
+        return List.of(
+                Route.define(GET, "/v1/decisions/{decisionId}", "Get a logged decision").replyWith(Decision.class, this::getDecision),
+                addFilters(Route.define(GET, "/v1/decisions", "Search the decisions, newest first"))
+                        .addQueryParameter("limit", "The page size: 1 to %d, default %d.".formatted(DecisionQuery.MAX_LIMIT, DEFAULT_LIMIT))
+                        .addQueryParameter("cursor", "The nextCursor of the previous page.")
+                        .replyWith(DecisionPage.class, this::searchDecisions),
+                addFilters(Route.define(GET, "/v1/decision-export", "Export all matching decisions, newest first"))
+                        .addQueryParameter("format", "jsonl (default) or csv.")
+                        .replyWithMedia(List.of(JSON_LINES, ApiHeaders.CSV), this::exportDecisions));
+    }
+
+    private static Route.Builder addFilters(Route.Builder route) {
+        return route.addQueryParameter("from", "The inclusive start, as an RFC 3339 time.")
+                .addQueryParameter("to", "The exclusive end, as an RFC 3339 time.")
+                .addQueryParameter("user", "A user name.")
+                .addQueryParameter("station", "A station id.")
+                .addQueryParameter("device", "A switch id.")
+                .addQueryParameter("outcome", "PERMITTED, DISPATCHED or REFUSED.");
+    }
+
+    private CompletableFuture<Decision> getDecision(Exchange exchange) {
+        String id = exchange.getParameter("decisionId");
+        return context.service().findDecision(id)
+                .thenApply(decision -> decision.orElseThrow(() -> RejectedException.createNotFound("decision", id)));
+    }
+
+    private CompletableFuture<Content> searchDecisions(Exchange exchange) {
+        Integer limit = exchange.parseParameter("limit", "an integer", Integer::valueOf);
+        DecisionQuery query = parseQuery(exchange, requireNonNullElse(limit, DEFAULT_LIMIT));
+        return context.service().queryArchive(archive -> Content.encodeJson(archive.searchDecisions(query)));
+    }
+
+    private CompletableFuture<?> exportDecisions(Exchange exchange) {
+        DecisionQuery query = parseQuery(exchange, DecisionQuery.MAX_LIMIT);
+        DecisionExport format = requireNonNullElse(exchange.parseEnumParameter("format", DecisionExport.class), DecisionExport.JSONL);
+        String mediaType = format == DecisionExport.CSV ? ApiHeaders.CSV : JSON_LINES;
+        return context.downloads().streamResponse(exchange, mediaType, output -> context.service().queryArchive(Downloads.createStage(archive -> format.writeDecisions(archive, query, output))));
+    }
+
+    private static DecisionQuery parseQuery(Exchange exchange, int limit) {
+        return new DecisionQuery(
+                parseTimeMs(exchange, "from"),
+                parseTimeMs(exchange, "to"),
+                exchange.findParameter("user"),
+                exchange.findParameter("station"),
+                exchange.findParameter("device"),
+                exchange.parseEnumParameter("outcome", Outcome.class),
+                limit,
+                exchange.findParameter("cursor"));
+    }
+
+    private static @Nullable Long parseTimeMs(Exchange exchange, String name) {
+        return exchange.parseParameter(
+                name, "a time such as 2027-01-31T08:00:00Z", text -> OffsetDateTime.parse(text).toInstant().toEpochMilli());
+    }
+}

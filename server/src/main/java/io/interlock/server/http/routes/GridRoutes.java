@@ -1,0 +1,97 @@
+package io.interlock.server.http.routes;
+
+import io.interlock.protocol.http.ApiHeaders;
+import java.util.concurrent.CompletableFuture;
+import io.interlock.server.http.routing.Content;
+import io.interlock.server.http.events.EventHub;
+import io.interlock.server.http.routing.Exchange;
+import java.util.function.Function;
+import io.interlock.protocol.http.GridColoring;
+import io.interlock.protocol.http.GridOverview;
+import io.interlock.console.view.GridView;
+import io.interlock.core.state.InterlockState;
+import java.util.List;
+import io.interlock.console.view.ModelSearch;
+import io.interlock.core.schedule.Plan;
+import io.interlock.core.schedule.PlanRequest;
+import io.interlock.core.schedule.Planner;
+import io.interlock.server.http.routing.Route;
+import io.interlock.core.schedule.Schedule;
+import io.interlock.core.schedule.ScheduleChecker;
+import io.interlock.protocol.codec.ScheduleFiles;
+import io.interlock.core.schedule.ScheduleReport;
+import io.interlock.protocol.http.SearchHit;
+import io.interlock.protocol.http.StationColoring;
+import io.interlock.console.diagram.StationDiagram;
+import io.interlock.console.diagram.StationLayout;
+import io.interlock.core.api.StationLink;
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import io.interlock.server.http.routing.Route.Access;
+import io.interlock.replica.ReplicaService.Consistency;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+
+/** Views of the grid, schedules and plans. None of them changes state. */
+final class GridRoutes {
+    private final RouteContext context;
+
+    GridRoutes(RouteContext context) {
+        this.context = context;
+    }
+
+    List<Route> createRoutes(EventHub eventHub) {
+        return List.of(
+                Route.define(GET, "/v1/stations", "Summarize every station at one version")
+                        .replyWith(GridOverview.class, exchange -> readView(view -> view.getOverview(null))),
+                Route.define(GET, "/v1/coloring", "Get the color of every section at one version")
+                        .replyWith(GridColoring.class, exchange -> readView(view -> view.getColoring(null))),
+                Route.define(GET, "/v1/stations/{station}/coloring", "Get a station's colors, readings, permits and tags")
+                        .replyWith(StationColoring.class, exchange -> readView(view -> view.getStation(exchange.getParameter("station")))),
+                Route.define(GET, "/v1/stations/{station}/diagram", "Get the geometry of a station's single-line diagram")
+                        .replyWith(StationDiagram.class, this::drawStation),
+                Route.define(GET, "/v1/links", "List the age and gateways of every station link")
+                        .replyWithList(StationLink.class, exchange -> context.readState(InterlockState::getStationLinks)),
+                Route.define(GET, "/v1/search", "Find stations and equipment by name or id")
+                        .addQueryParameter("text", "Words that must all occur in the name, the id or the station's name.")
+                        .replyWithList(SearchHit.class, this::searchModel),
+                Route.define(GET, "/v1/events", "Stream changes as server-sent events")
+                        .addQueryParameter("types", "A comma-separated list of event types.")
+                        .addQueryParameter("station", "Adds \"station\" events for this station id.")
+                        .addQueryParameter("after", "Resumes after this event id, as does the header Last-Event-ID.")
+                        .replyWithMedia(List.of(EventHub.MEDIA_TYPE), eventHub::openStream),
+                Route.define(POST, "/v1/schedules", "Check steps cumulatively on a copy of the live state")
+                        .acceptBody(Schedule.class, ScheduleFiles.MAX_BYTES, ApiHeaders.JSON, ApiHeaders.CSV)
+                        .replyWith(ScheduleReport.class, this::checkSchedule),
+                Route.define(POST, "/v1/plans", "Find a schedule that isolates and earths equipment, or restores it")
+                        .acceptJson(PlanRequest.class)
+                        .replyWith(Plan.class, this::createPlan));
+    }
+
+    private CompletableFuture<Content> readView(Function<GridView, ?> query) {
+        return context.readStateCopy(state -> query.apply(new GridView(state)));
+    }
+
+    private CompletableFuture<Content> drawStation(Exchange exchange) {
+        String station = exchange.getParameter("station");
+        return context.readModel(model -> StationLayout.drawStation(model, GridView.requireStation(model, station)));
+    }
+
+    private CompletableFuture<Content> searchModel(Exchange exchange) {
+        String text = exchange.getParameter("text");
+        return context.readModel(model -> ModelSearch.findElements(model, text));
+    }
+
+    private CompletableFuture<Content> checkSchedule(Exchange exchange) {
+        return supplyAsync(() -> ScheduleFiles.parseSchedule(exchange.body().getBytes()), context.workers())
+                .thenCompose(schedule -> context.readStateCopy(state -> ScheduleChecker.checkSchedule(state, schedule)));
+    }
+
+    private CompletableFuture<Content> createPlan(Exchange exchange) {
+        PlanRequest request = exchange.bindBody(PlanRequest.class);
+        return context.readStateCopy(state -> Planner.createPlan(state, request));
+    }
+}

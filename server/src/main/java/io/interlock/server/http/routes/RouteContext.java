@@ -1,0 +1,44 @@
+package io.interlock.server.http.routes;
+
+import io.interlock.replica.ReplicaService;
+import java.util.concurrent.CompletableFuture;
+import io.interlock.server.http.routing.Content;
+import io.interlock.server.http.routing.Exchange;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.server.http.routing.Route;
+import io.interlock.core.api.Submission;
+import io.interlock.replica.ReplicaService.Consistency;
+
+/** What the routes share: the replica, worker threads for parsing and encoding, and the ways to read and write state. */
+record RouteContext(ReplicaService service, Executor workers, Downloads downloads) {
+    /** Completes {@code route} as one that binds a {@code requestType} and returns its committed reply. */
+    Route defineLoggedRequest(Route.Builder route, Class<? extends Request> requestType, Class<?> replyType) {
+        return route.addQueryParameter("requestId", "The idempotency key, as an alternative to the field in the body.")
+                .acceptJson(requestType)
+                .replyWith(replyType, exchange -> submitRequest(exchange, exchange.bindBody(requestType)));
+    }
+
+    CompletableFuture<Resource> submitRequest(Exchange exchange, Request request) {
+        return service.submitRequest(new Submission(exchange.getUser().name(), request));
+    }
+
+    /** Runs a short {@code query} with an immutable result on the state thread. */
+    CompletableFuture<Content> readState(Function<InterlockState, ?> query) {
+        return service.queryState(Consistency.LINEARIZABLE, query).thenApplyAsync(Content::encodeJson, workers);
+    }
+
+    /** Runs a long {@code query} on a copy of the state. */
+    CompletableFuture<Content> readStateCopy(Function<InterlockState, ?> query) {
+        return service.queryStateCopy(Consistency.LINEARIZABLE, query.andThen(Content::encodeJson));
+    }
+
+    CompletableFuture<Content> readModel(Function<GridModel, ?> query) {
+        return service.queryState(Consistency.LINEARIZABLE, InterlockState::getModel)
+                .thenApplyAsync(query.andThen(Content::encodeJson), workers);
+    }
+}

@@ -1,0 +1,70 @@
+package io.interlock.server.http.routing;
+
+import java.util.Arrays;
+import io.vertx.core.buffer.Buffer;
+import java.time.format.DateTimeParseException;
+import java.util.function.Function;
+import io.vertx.core.http.HttpServerRequest;
+import io.interlock.core.InvalidInputException;
+import io.interlock.protocol.codec.Json;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.core.api.User;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * An authenticated request with its complete body.
+ *
+ * @param parameters the path and query parameters
+ * @param user null on a public route
+ */
+public record Exchange(HttpServerRequest request, Map<String, String> parameters, @Nullable User user, Buffer body) {
+    public User getUser() {
+        return requireNonNull(user);
+    }
+
+    public @Nullable String findParameter(String name) {
+        return parameters.get(name);
+    }
+
+    public String getParameter(String name) {
+        String value = parameters.get(name);
+        if (value == null) {
+            throw new InvalidInputException("Parameter \"" + name + "\" is required");
+        }
+        return value;
+    }
+
+    /** Returns null if the parameter is absent. {@code expected} describes the values that {@code parser} accepts. */
+    public <T> @Nullable T parseParameter(String name, String expected, Function<String, T> parser) {
+        String value = parameters.get(name);
+        try {
+            return value == null ? null : parser.apply(value);
+        } catch (IllegalArgumentException | DateTimeParseException | ArithmeticException e) {
+            throw new InvalidInputException("Parameter \"%s\" is \"%s\", expected %s".formatted(name, value, expected), e);
+        }
+    }
+
+    public <T extends Enum<T>> @Nullable T parseEnumParameter(String name, Class<T> type) {
+        return parseParameter(
+                name, "one of " + Arrays.toString(type.getEnumConstants()), text -> Enum.valueOf(type, text.toUpperCase(Locale.ROOT)));
+    }
+
+    /** Binds the JSON body, with the path and query parameters as further fields, to {@code type}. */
+    public <T> T bindBody(Class<T> type) {
+        if (parameters.isEmpty() && body.length() > 0) {
+            return Json.read(body.getBytes(), type);
+        }
+        ObjectNode fields =
+                body.length() == 0 ? Json.getMapper().createObjectNode() : Json.read(body.getBytes(), ObjectNode.class);
+        parameters.forEach((name, value) -> {
+            if (fields.hasNonNull(name) && !fields.get(name).asText().equals(value)) {
+                throw new InvalidInputException("Field \"" + name + "\" differs between the URL and the body");
+            }
+            fields.put(name, value);
+        });
+        return Json.read(Json.write(fields), type);
+    }
+}

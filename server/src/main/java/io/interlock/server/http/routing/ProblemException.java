@@ -1,0 +1,42 @@
+package io.interlock.server.http.routing;
+
+import io.interlock.replica.ServiceException;
+import java.util.concurrent.CompletionException;
+import io.interlock.core.InvalidInputException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.interlock.protocol.http.Problem;
+import io.interlock.core.api.RejectedException;
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/** An error of the HTTP layer, and the translation of every other error to a problem document. */
+public final class ProblemException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProblemException.class);
+
+    private final int status;
+
+    public ProblemException(int status, String detail) {
+        super(detail, null, false, false);
+        this.status = status;
+    }
+
+    static Problem toProblem(Throwable error) {
+        if (error instanceof CompletionException && error.getCause() != null) {
+            return toProblem(error.getCause());
+        }
+        int status = switch (error) {
+            case ProblemException problem -> problem.status;
+            case RejectedException rejected -> rejected.getRejection().kind().getHttpStatus();
+            case InvalidInputException invalid -> 400;
+            case ServiceException failure -> failure.getKind() == ServiceException.Kind.OVERLOADED ? 429 : 503;
+            default -> 500;
+        };
+        String detail = String.valueOf(error.getMessage());
+        if (status == 500) {
+            LOGGER.error("Request failed with an unexpected exception", error);
+            detail = "Internal error; see the replica's log";
+        }
+        return new Problem("about:blank", HttpResponseStatus.valueOf(status).reasonPhrase(), status, detail);
+    }
+}

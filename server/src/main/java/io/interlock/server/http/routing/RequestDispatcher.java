@@ -1,0 +1,204 @@
+package io.interlock.server.http.routing;
+
+import io.interlock.protocol.http.ApiHeaders;
+import io.vertx.core.buffer.Buffer;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import io.vertx.core.Context;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.interlock.core.InvalidInputException;
+import io.interlock.protocol.codec.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import io.interlock.protocol.http.Problem;
+import io.interlock.core.api.Role;
+import java.util.Set;
+import java.util.function.Supplier;
+import io.interlock.core.api.User;
+import io.vertx.core.Vertx;
+import static java.util.Objects.requireNonNullElse;
+import io.interlock.server.http.routing.Route.Access;
+import io.interlock.server.http.routing.Router.Match;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.vertx.core.Handler;
+
+/**
+ * Takes a request through routing, authentication, its body and its handler to the response. For a known token,
+ * everything but the replica's own work happens on the connection's event loop.
+ */
+public final class RequestDispatcher implements Handler<HttpServerRequest> {
+    private static final String BEARER_PREFIX = "Bearer ";
+
+    private final Router router;
+    private final Function<String, CompletableFuture<User>> authenticator;
+    private final Supplier<String> roleSupplier;
+    private final HttpMetrics metrics;
+    private final BodyReader bodyReader = new BodyReader();
+
+    public RequestDispatcher(
+            List<Route> routes,
+            Function<String, CompletableFuture<User>> authenticator,
+            Supplier<String> roleSupplier,
+            MeterRegistry registry) {
+        this.router = new Router(routes);
+        this.authenticator = authenticator;
+        this.roleSupplier = roleSupplier;
+        this.metrics = new HttpMetrics(registry);
+    }
+
+    @Override
+    public void handle(HttpServerRequest request) {
+        HttpServerResponse response = request.response()
+                .putHeader(ApiHeaders.ROLE, roleSupplier.get())
+                .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+                .putHeader("x-content-type-options", "nosniff");
+        try {
+            String path = requireNonNullElse(request.path(), "");
+            if (path.startsWith("/v1/")) {
+                // A console calls other replicas. Browsers never add a bearer token by themselves, so any origin is safe.
+                response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+            }
+            routeRequest(request, path);
+        } catch (RuntimeException e) {
+            sendProblem(response, e);
+        }
+    }
+
+    /** Answers a request that is not valid HTTP, or whose request line or header is too long. */
+    public static void rejectInvalidRequest(HttpServerRequest request) {
+        sendProblem(request.response(), new ProblemException(400, "The request line or header is malformed or too long"));
+        request.connection().close();
+    }
+
+    private void routeRequest(HttpServerRequest request, String path) {
+        List<Match> matches = router.findMatches(path);
+        if (matches.isEmpty()) {
+            throw new ProblemException(404, "There is no route " + path + "; see /openapi.json");
+        }
+        for (Match match : matches) {
+            if (match.route().method().equals(request.method())) {
+                executeRoute(request, match.route(), collectParameters(request, match));
+                return;
+            }
+        }
+        String methods = matches.stream().map(match -> match.route().method().name()).collect(Collectors.joining(", "));
+        request.response().putHeader(HttpHeaders.ALLOW, methods);
+        if (!request.method().equals(HttpMethod.OPTIONS)) {
+            throw new ProblemException(405, "The methods of " + path + " are " + methods);
+        }
+        request.response()
+                .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, methods)
+                .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, last-event-id")
+                .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "7200")
+                .setStatusCode(204)
+                .end();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The last stage sends every failure as a problem document.
+    private void executeRoute(HttpServerRequest request, Route route, Map<String, String> parameters) {
+        long startNs = System.nanoTime();
+        Executor eventLoop = createEventLoopExecutor();
+        CompletableFuture<Optional<User>> authorized = authorizeRequest(request, route);
+        request.pause();
+        authorized
+                .thenComposeAsync(
+                        user -> bodyReader
+                                .readBody(request, route.maxBodyBytes())
+                                .thenApply(body -> new Exchange(request, parameters, user.orElse(null), body)),
+                        eventLoop)
+                .thenCompose(exchange -> route.handler().apply(exchange))
+                .whenCompleteAsync(
+                        (reply, error) -> {
+                            HttpServerResponse response = request.response();
+                            if (error != null) {
+                                discardBody(request);
+                                sendProblem(response, error);
+                            } else if (!response.headWritten() && !response.closed()) {
+                                sendContent(response, reply instanceof Content content ? content : Content.encodeJson(reply));
+                            }
+                            metrics.recordResponse(route, response.getStatusCode(), System.nanoTime() - startNs, reply);
+                        },
+                        eventLoop);
+    }
+
+    private CompletableFuture<Optional<User>> authorizeRequest(HttpServerRequest request, Route route) {
+        if (route.access() == Access.PUBLIC) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+        if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            throw new ProblemException(401, "The header \"Authorization: Bearer TOKEN\" is required");
+        }
+        return authenticator.apply(header.substring(BEARER_PREFIX.length()).strip()).thenApply(user -> {
+            if (route.access() == Access.ADMINISTRATOR && !user.hasRole(Role.ADMINISTRATOR)) {
+                throw new ProblemException(403, "User '" + user.name() + "' lacks the role ADMINISTRATOR");
+            }
+            return Optional.of(user);
+        });
+    }
+
+    /** Rejects unknown and repeated query parameters, so that a mistyped filter is never ignored. */
+    private static Map<String, String> collectParameters(HttpServerRequest request, Match match) {
+        Map<String, String> parameters = match.pathParameters();
+        if (request.query() == null) {
+            return parameters;
+        }
+        Set<String> expected = match.route().queryParameters().keySet();
+        try {
+            for (Map.Entry<String, String> entry : request.params(true)) {
+                if (!expected.contains(entry.getKey()) || parameters.put(entry.getKey(), entry.getValue()) != null) {
+                    throw new InvalidInputException(
+                            "Query parameter \"%s\" is unknown or repeated; expected %s".formatted(entry.getKey(), expected));
+                }
+            }
+        } catch (IllegalArgumentException e) {
+            throw new InvalidInputException("The query has invalid percent-encoding", e);
+        }
+        return parameters;
+    }
+
+    /** Returns an executor for the current event loop that runs a task directly when it is already on that thread. */
+    private static Executor createEventLoopExecutor() {
+        Context context = Vertx.currentContext();
+        Thread thread = Thread.currentThread();
+        return task -> {
+            if (Thread.currentThread().equals(thread)) {
+                task.run();
+            } else {
+                context.runOnContext(ignored -> task.run());
+            }
+        };
+    }
+
+    private static void discardBody(HttpServerRequest request) {
+        if (!request.isEnded()) {
+            request.resume();
+        }
+    }
+
+    private static void sendProblem(HttpServerResponse response, Throwable error) {
+        if (response.closed() || response.ended()) {
+            return;
+        }
+        if (response.headWritten()) {
+            // Only an aborted stream tells the client that the download is incomplete.
+            response.reset(2);
+            return;
+        }
+        Problem problem = ProblemException.toProblem(error);
+        if (problem.status() == 401) {
+            response.putHeader("www-authenticate", "Bearer");
+        }
+        sendContent(response.setStatusCode(problem.status()), new Content(Problem.MEDIA_TYPE, Buffer.buffer(Json.write(problem))));
+    }
+
+    private static void sendContent(HttpServerResponse response, Content content) {
+        response.putHeader(HttpHeaders.CONTENT_TYPE, content.mediaType()).end(content.body());
+    }
+}
