@@ -12,6 +12,7 @@ import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
+import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.rules.RuleModes;
 import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.protocol.http.MemberAddress;
@@ -40,6 +41,10 @@ public final class Administration {
         String uri = "/v1/model" + encodeQuery(Map.of("requestId", createRequestId(), "justification", justification));
         return caller.sendBytes(
                 HttpMethod.POST, uri, ApiHeaders.JSON, modelJson, RetryPolicy.AFTER_FAILURE, AdminChange.class);
+    }
+
+    public CompletableFuture<ModelDefinition> getProposedModel(String changeId) {
+        return caller.getLargeResource("/v1/changes/" + encodeSegment(changeId) + "/model", ModelDefinition.class);
     }
 
     /** {@code tokenShareHash} is required to approve an {@link AdminAction.IssueToken}, and ignored otherwise. */

@@ -8,6 +8,7 @@ import io.interlock.client.ApiCall.RetryPolicy;
 import io.interlock.core.api.Acknowledgement;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.StationLink;
@@ -30,12 +31,18 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operating API for one user. Commands and dispatches take the caller's {@code requestId}, so that the caller can
  * settle an unknown outcome; the other methods generate one.
  */
 public final class Session {
+    private static final Executor POLL_EXECUTOR = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+
     private final Caller caller;
 
     Session(Caller caller) {
@@ -82,6 +89,15 @@ public final class Session {
         return caller.getResource(getPermitUri(permitId), Permit.class);
     }
 
+    /** Polls a dispatched permit until it is COMPLETED, FAILED or IN_DOUBT. */
+    public CompletableFuture<Permit> awaitFieldResult(String permitId) {
+        return getPermit(permitId)
+                .thenCompose(permit -> permit.state() == PermitState.DISPATCHED
+                        ? CompletableFuture.supplyAsync(() -> permitId, POLL_EXECUTOR)
+                                .thenCompose(this::awaitFieldResult)
+                        : CompletableFuture.completedFuture(permit));
+    }
+
     public CompletableFuture<List<Permit>> listOutstandingPermits() {
         return caller.getList("/v1/permits", Permit[].class);
     }
@@ -114,9 +130,15 @@ public final class Session {
         return caller.downloadTo("/v1/decision-export" + encodeQuery(parameters), output);
     }
 
-    /** Copies the server-sent events of {@code GET /v1/events} to {@code output} until the connection ends. */
-    public CompletableFuture<Void> streamEvents(Map<String, String> parameters, OutputStream output) {
-        return caller.downloadTo("/v1/events" + encodeQuery(parameters), output);
+    /**
+     * Passes events to {@code listener}, on a worker thread, until it returns false. Resumes on another replica.
+     *
+     * @param types comma-separated event types
+     * @param afterVersion the network version after which to start, or null for now
+     */
+    public CompletableFuture<Void> followEvents(
+            String types, @Nullable Long afterVersion, Predicate<ServerEvent> listener) {
+        return EventFollower.followEvents(caller, types, afterVersion, listener);
     }
 
     public CompletableFuture<Tag> addTag(Request.AddTag request) {

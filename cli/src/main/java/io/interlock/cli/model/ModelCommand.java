@@ -2,6 +2,8 @@ package io.interlock.cli.model;
 
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
+import io.interlock.cli.client.DownloadModelCommand;
+import io.interlock.cli.client.ProposeModelCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
@@ -12,7 +14,14 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "model",
         description = "Generate, import, validate and compare network models.",
-        subcommands = {GenerateCommand.class, ImportCommand.class, ValidateCommand.class, DiffCommand.class})
+        subcommands = {
+            GenerateCommand.class,
+            ImportCommand.class,
+            ValidateCommand.class,
+            DiffCommand.class,
+            ProposeModelCommand.class,
+            DownloadModelCommand.class
+        })
 public final class ModelCommand implements Subcommand {
     @Spec
     private CommandSpec spec;

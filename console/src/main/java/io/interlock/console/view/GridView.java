@@ -1,34 +1,34 @@
 package io.interlock.console.view;
 
-import java.util.ArrayList;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.Tag;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.InterlockState;
 import io.interlock.core.topology.Certainty;
-import java.util.stream.Collectors;
 import io.interlock.core.topology.Color;
 import io.interlock.core.topology.Coloring;
-import java.util.Comparator;
+import io.interlock.core.topology.Reading;
+import io.interlock.core.topology.SectionColor;
+import io.interlock.core.topology.TopologyState;
 import io.interlock.protocol.http.GridColoring;
-import io.interlock.core.model.GridModel;
 import io.interlock.protocol.http.GridOverview;
-import io.interlock.core.model.IdIndex;
-import java.util.stream.IntStream;
-import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.http.StationColoring;
+import io.interlock.protocol.http.StationSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.interlock.core.api.Permit;
-import io.interlock.core.api.PermitState;
-import io.interlock.core.topology.Reading;
-import io.interlock.core.api.RejectedException;
-import io.interlock.core.api.RuleOverride;
-import io.interlock.core.topology.SectionColor;
 import java.util.Set;
-import io.interlock.protocol.http.StationColoring;
-import io.interlock.core.api.StationLink;
-import io.interlock.protocol.http.StationSummary;
-import io.interlock.core.api.Tag;
-import io.interlock.core.topology.TopologyState;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The colored grid at one version, detached from the state. A method with a {@code base} view, which must have the same
@@ -59,8 +59,12 @@ public final class GridView {
         tags = state.getTags();
         List<Permit> permits = state.getOutstandingPermits();
         permitsByStation = permits.stream().collect(Collectors.groupingBy(Permit::station));
-        inDoubtCount = permits.stream().filter(permit -> permit.state() == PermitState.IN_DOUBT).count();
-        pendingOverrideCount = state.getOverrides().stream().filter(override -> override.state() == RuleOverride.State.REQUESTED).count();
+        inDoubtCount = permits.stream()
+                .filter(permit -> permit.state() == PermitState.IN_DOUBT)
+                .count();
+        pendingOverrideCount = state.getOverrides().stream()
+                .filter(override -> override.state() == RuleOverride.State.REQUESTED)
+                .count();
     }
 
     /** Returns the index of {@code stationId}, or throws a not-found rejection. */
@@ -110,7 +114,8 @@ public final class GridView {
     public GridOverview getOverview(@Nullable GridView base) {
         List<StationSummary> current = getSummaries();
         List<StationSummary> changed = IntStream.range(0, current.size())
-                .filter(station -> base == null || !current.get(station).equals(base.getSummaries().get(station)))
+                .filter(station -> base == null
+                        || !current.get(station).equals(base.getSummaries().get(station)))
                 .mapToObj(current::get)
                 .toList();
         return new GridOverview(version, base == null, changed);
@@ -119,8 +124,11 @@ public final class GridView {
     public List<StationLink> getLinks(@Nullable GridView base) {
         return IntStream.range(0, links.size())
                 .filter(station -> base == null
-                        || links.get(station).status() != base.links.get(station).status()
-                        || !links.get(station).gateways().equals(base.links.get(station).gateways()))
+                        || links.get(station).status()
+                                != base.links.get(station).status()
+                        || !links.get(station)
+                                .gateways()
+                                .equals(base.links.get(station).gateways()))
                 .mapToObj(links::get)
                 .toList();
     }
@@ -141,7 +149,12 @@ public final class GridView {
             }
         }
         return new StationColoring(
-                stationId, version, modelHash, links.get(station), sections, readings,
+                stationId,
+                version,
+                modelHash,
+                links.get(station),
+                sections,
+                readings,
                 permitsByStation.getOrDefault(stationId, List.of()),
                 tags.stream().filter(tag -> tag.stations().contains(stationId)).toList(),
                 sensorsOutOfService);
@@ -150,7 +163,9 @@ public final class GridView {
     private List<StationSummary> getSummaries() {
         if (summaries == null) {
             int[] islandNumbers = rankIslands();
-            summaries = IntStream.range(0, links.size()).mapToObj(station -> summarizeStation(station, islandNumbers)).toList();
+            summaries = IntStream.range(0, links.size())
+                    .mapToObj(station -> summarizeStation(station, islandNumbers))
+                    .toList();
         }
         return summaries;
     }
@@ -158,8 +173,14 @@ public final class GridView {
     /** Numbers the islands by size, so that a change in a small island does not renumber the large ones. */
     private int[] rankIslands() {
         int[] sizes = new int[coloring.getIslandCount()];
-        IntStream.range(0, model.getSectionCount()).map(coloring::getIsland).filter(island -> island >= 0).forEach(island -> sizes[island]++);
-        List<Integer> ranking = IntStream.range(0, sizes.length).boxed().sorted(Comparator.comparingInt(island -> -sizes[island])).toList();
+        IntStream.range(0, model.getSectionCount())
+                .map(coloring::getIsland)
+                .filter(island -> island >= 0)
+                .forEach(island -> sizes[island]++);
+        List<Integer> ranking = IntStream.range(0, sizes.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(island -> -sizes[island]))
+                .toList();
         int[] numbers = new int[sizes.length];
         for (int rank = 0; rank < numbers.length; rank++) {
             numbers[ranking.get(rank)] = rank + 1;
@@ -183,9 +204,18 @@ public final class GridView {
                 unsuppliedLoadCount += model.getNodeLoads(node).size();
             }
         }
-        int unknownPointCount = (int) model.getStationPoints(station).intStream().filter(point -> topology.getReading(point).isUnknown()).count();
+        int unknownPointCount = (int) model.getStationPoints(station)
+                .intStream()
+                .filter(point -> topology.getReading(point).isUnknown())
+                .count();
         return new StationSummary(
-                model.getStations().getId(station), model.getStations().getName(station), maxKv,
-                links.get(station).status(), List.copyOf(islands), unknownPointCount, hasEarth, unsuppliedLoadCount);
+                model.getStations().getId(station),
+                model.getStations().getName(station),
+                maxKv,
+                links.get(station).status(),
+                List.copyOf(islands),
+                unknownPointCount,
+                hasEarth,
+                unsuppliedLoadCount);
     }
 }

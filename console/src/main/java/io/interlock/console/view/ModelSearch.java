@@ -1,18 +1,19 @@
 package io.interlock.console.view;
 
-import java.util.Comparator;
-import java.util.function.Function;
+import static java.util.Objects.requireNonNullElse;
+
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import java.util.stream.IntStream;
-import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.protocol.http.SearchHit;
+import io.interlock.protocol.http.SearchHit.Kind;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import io.interlock.protocol.http.SearchHit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNullElse;
-import io.interlock.core.model.ModelDefinition.Branch;
-import io.interlock.protocol.http.SearchHit.Kind;
 
 /** Finds model elements by the words of their name, id and station, in any letter case. */
 public final class ModelSearch {
@@ -30,7 +31,8 @@ public final class ModelSearch {
         List<String> words = List.of(query.toLowerCase(Locale.ROOT).split("\\s+"));
         return listElements(model)
                 .filter(hit -> containsAll(hit, words))
-                .sorted(Comparator.comparing(hit -> !hit.name().equalsIgnoreCase(query) && !hit.id().equalsIgnoreCase(query)))
+                .sorted(Comparator.comparing(
+                        hit -> !hit.name().equalsIgnoreCase(query) && !hit.id().equalsIgnoreCase(query)))
                 .limit(MAX_HITS)
                 .toList();
     }
@@ -45,21 +47,33 @@ public final class ModelSearch {
         IdIndex points = model.getPoints();
         return Stream.of(
                         IntStream.range(0, stations.size())
-                                .mapToObj(index -> createHit(model, Kind.STATION, stations.getId(index), stations.getName(index), index)),
+                                .mapToObj(index -> createHit(
+                                        model, Kind.STATION, stations.getId(index), stations.getName(index), index)),
                         model.getDefinition().lines().stream().map(line -> createBranchHit(model, Kind.LINE, line)),
-                        model.getDefinition().transformers().stream().map(branch -> createBranchHit(model, Kind.TRANSFORMER, branch)),
-                        IntStream.range(0, points.size()).mapToObj(point -> createHit(
-                                model, model.isSwitch(point) ? Kind.SWITCH : Kind.SENSOR,
-                                points.getId(point), points.getName(point), model.getPointStation(point))))
+                        model.getDefinition().transformers().stream()
+                                .map(branch -> createBranchHit(model, Kind.TRANSFORMER, branch)),
+                        IntStream.range(0, points.size())
+                                .mapToObj(point -> createHit(
+                                        model,
+                                        model.isSwitch(point) ? Kind.SWITCH : Kind.SENSOR,
+                                        points.getId(point),
+                                        points.getName(point),
+                                        model.getPointStation(point))))
                 .flatMap(Function.identity());
     }
 
     private static SearchHit createBranchHit(GridModel model, Kind kind, Branch branch) {
-        int station = model.getNodeStation(model.getNodes().requireIndex(branch.nodes().getFirst()));
+        int station = model.getNodeStation(
+                model.getNodes().requireIndex(branch.nodes().getFirst()));
         return createHit(model, kind, branch.id(), requireNonNullElse(branch.name(), branch.id()), station);
     }
 
     private static SearchHit createHit(GridModel model, Kind kind, String id, String name, int station) {
-        return new SearchHit(kind, id, name, model.getStations().getId(station), model.getStations().getName(station));
+        return new SearchHit(
+                kind,
+                id,
+                name,
+                model.getStations().getId(station),
+                model.getStations().getName(station));
     }
 }

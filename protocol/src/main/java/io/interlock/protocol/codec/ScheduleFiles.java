@@ -1,15 +1,16 @@
 package io.interlock.protocol.codec;
 
-import io.interlock.core.model.Action;
-import io.interlock.core.InvalidInputException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Locale;
-import java.util.regex.Pattern;
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.Action;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.Schedule;
 import io.interlock.core.schedule.ScheduleStep;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Reads a switching schedule from JSON, or from CSV with the columns device, action, and optionally synchronize and note. */
 public final class ScheduleFiles {
@@ -21,7 +22,9 @@ public final class ScheduleFiles {
     /** Also accepts the JSON of a {@link Plan}, so that a plan can be saved and then checked or run. */
     public static Schedule parseSchedule(byte[] content) {
         if (!JSON_START.matcher(new String(content, UTF_8)).lookingAt()) {
-            return new Schedule(CsvTable.parse(content, List.of("device", "action")).rows().stream().map(ScheduleFiles::parseStep).toList());
+            return new Schedule(CsvTable.parse(content, List.of("device", "action")).rows().stream()
+                    .map(ScheduleFiles::parseStep)
+                    .toList());
         }
         if (!Json.read(content, JsonNode.class).has("feasible")) {
             return Json.read(content, Schedule.class);

@@ -1,36 +1,40 @@
 package io.interlock.server.http;
 
-import io.interlock.replica.ReplicaService;
-import io.interlock.transport.Addresses;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.vertx.core.buffer.Buffer;
-import java.util.concurrent.CompletionException;
-import io.interlock.server.http.events.EventHub;
-import java.util.concurrent.ExecutorService;
-import io.interlock.protocol.codec.FileAccess;
-import io.vertx.core.http.HttpServerOptions;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import io.interlock.core.InvalidInputException;
-import java.nio.file.Path;
+import io.interlock.protocol.codec.FileAccess;
+import io.interlock.replica.ReplicaService;
+import io.interlock.server.http.events.EventHub;
+import io.interlock.server.http.routes.RouteTable;
 import io.interlock.server.http.routing.ProblemException;
 import io.interlock.server.http.routing.RequestDispatcher;
-import io.interlock.server.http.routes.RouteTable;
-import java.util.function.Supplier;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.net.UnknownHostException;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
+import io.interlock.transport.Addresses;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /** Serves the API and the console of one replica over HTTP/1.1 and HTTP/2. */
 public final class ApiServer implements AutoCloseable {
@@ -42,8 +46,10 @@ public final class ApiServer implements AutoCloseable {
     private static final int IDLE_TIMEOUT_SECONDS = 300;
     private static final int WORKER_COUNT = 6;
     private static final int WORKER_QUEUE_CAPACITY = 2048;
+    private static final long SHUTDOWN_TIMEOUT_MS = 500;
 
     private final Vertx vertx;
+    private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
     private final ExecutorService workers = createWorkers();
     private final EventHub eventHub;
     private final AtomicInteger connectionCount = new AtomicInteger();
@@ -75,9 +81,15 @@ public final class ApiServer implements AutoCloseable {
         }
     }
 
+    /** Stops accepting requests, and gives those in progress a short time to finish. */
     @Override
     public void close() {
         eventHub.close();
+        Future.join(listeners.stream()
+                        .map(listener -> listener.shutdown(SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS))
+                        .toList())
+                .otherwiseEmpty()
+                .await();
         vertx.close().await();
         workers.shutdownNow();
     }
@@ -95,13 +107,17 @@ public final class ApiServer implements AutoCloseable {
                 .connectionHandler(this::countConnection)
                 .invalidRequestHandler(RequestDispatcher::rejectInvalidRequest)
                 .requestHandler(dispatcher)
-                .listen();
+                .listen()
+                .onSuccess(listeners::add);
         try {
             vertx.deployVerticle(listener, new DeploymentOptions().setInstances(eventLoopCount))
-                    .toCompletionStage().toCompletableFuture().join();
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
         } catch (CompletionException e) {
             throw new InvalidInputException(
-                    "cannot serve HTTP on %s:%d: %s".formatted(options.getHost(), options.getPort(), e.getMessage()), e);
+                    "cannot serve HTTP on %s:%d: %s".formatted(options.getHost(), options.getPort(), e.getMessage()),
+                    e);
         }
     }
 
@@ -133,8 +149,9 @@ public final class ApiServer implements AutoCloseable {
                             .setKeyValue(readPem(settings.privateKey())));
         }
         if (!isLoopback(address.getHostString())) {
-            throw new InvalidInputException("http.address \"%s\" is not a loopback address, so it requires http.certificate and http.privateKey"
-                    .formatted(settings.address()));
+            throw new InvalidInputException(
+                    "http.address \"%s\" is not a loopback address, so it requires http.certificate and http.privateKey"
+                            .formatted(settings.address()));
         }
         return options;
     }
@@ -145,7 +162,10 @@ public final class ApiServer implements AutoCloseable {
 
     private static ExecutorService createWorkers() {
         return new ThreadPoolExecutor(
-                WORKER_COUNT, WORKER_COUNT, 0, TimeUnit.SECONDS,
+                WORKER_COUNT,
+                WORKER_COUNT,
+                0,
+                TimeUnit.SECONDS,
                 new ArrayBlockingQueue<>(WORKER_QUEUE_CAPACITY),
                 Thread.ofPlatform().name("http-worker-", 0).daemon().factory(),
                 (task, executor) -> {

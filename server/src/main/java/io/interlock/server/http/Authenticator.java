@@ -1,12 +1,12 @@
 package io.interlock.server.http;
 
+import io.interlock.core.api.User;
 import io.interlock.replica.ReplicaService;
+import io.interlock.server.http.routing.ProblemException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.interlock.server.http.routing.ProblemException;
-import io.interlock.core.api.User;
 
 /** Resolves a bearer token, local or JWT, to an enabled user of the replicated state. */
 final class Authenticator {
@@ -22,7 +22,7 @@ final class Authenticator {
         CompletableFuture<Optional<User>> found = jwtVerifier != null && JwtVerifier.isJwt(token)
                 ? jwtVerifier.verifyToken(token).thenCompose(service::findUser)
                 : service.authenticateToken(token);
-        return found.thenApply(user -> user.orElseThrow(
-                () -> new ProblemException(401, "The token is unknown or revoked, or its user is unknown or disabled")));
+        return found.thenApply(user -> user.orElseThrow(() ->
+                new ProblemException(401, "The token is unknown or revoked, or its user is unknown or disabled")));
     }
 }

@@ -1,19 +1,7 @@
 package io.interlock.server.http;
 
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.time.Instant;
-import io.interlock.core.InvalidInputException;
-import java.util.List;
-import java.net.MalformedURLException;
-import java.util.Map;
-import io.interlock.server.http.routing.ProblemException;
-import java.util.Set;
-import java.net.URI;
 import static java.util.Objects.requireNonNullElse;
+
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -28,8 +16,21 @@ import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import io.interlock.core.InvalidInputException;
+import io.interlock.server.http.routing.ProblemException;
+import java.net.MalformedURLException;
+import java.net.URI;
 import java.net.URL;
 import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /** Verifies the signature, issuer, audience and lifetime of an OpenID Connect provider's JWTs. Thread-safe. */
 final class JwtVerifier {
@@ -53,9 +54,12 @@ final class JwtVerifier {
                 .outageTolerant(PROVIDER_OUTAGE_TOLERANCE.toMillis())
                 .build();
         processor.setJWSKeySelector(new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys));
-        processor.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        processor.setJWSTypeVerifier(
+                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
         processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
-                settings.audience(), new JWTClaimsSet.Builder().issuer(settings.issuer()).build(), Set.of("exp", userClaim)));
+                settings.audience(),
+                new JWTClaimsSet.Builder().issuer(settings.issuer()).build(),
+                Set.of("exp", userClaim)));
     }
 
     /** Local tokens are hexadecimal. A JWT starts with the Base64 form of its header's opening brace and quote. */
@@ -81,7 +85,8 @@ final class JwtVerifier {
             if (cache.size() >= MAX_CACHED_TOKENS) {
                 cache.clear();
             }
-            Instant validUntil = Collections.min(List.of(claims.getExpirationTime().toInstant(), Instant.now().plus(CACHE_LIFETIME)));
+            Instant validUntil = Collections.min(List.of(
+                    claims.getExpirationTime().toInstant(), Instant.now().plus(CACHE_LIFETIME)));
             cache.put(token, new VerifiedToken(user, validUntil));
             return user;
         } catch (RateLimitReachedException e) {

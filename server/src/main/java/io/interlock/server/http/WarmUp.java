@@ -1,32 +1,32 @@
 package io.interlock.server.http;
 
-import io.interlock.core.model.Action;
-import io.vertx.core.buffer.Buffer;
-import java.util.concurrent.CompletableFuture;
-import io.vertx.core.Context;
 import io.interlock.core.api.Decision;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpServer;
-import io.interlock.protocol.codec.Json;
-import java.util.List;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.User;
+import io.interlock.core.model.Action;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.ReasonCode;
-import io.interlock.core.api.Request;
+import io.interlock.protocol.codec.Json;
 import io.interlock.server.http.routing.RequestDispatcher;
 import io.interlock.server.http.routing.Route;
-import io.interlock.core.api.User;
-import io.vertx.core.Vertx;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.vertx.core.http.HttpClient;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpVersion;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Loads and compiles the HTTP part of the command path, so that the first command does not pay for it. The requests go
@@ -43,18 +43,29 @@ final class WarmUp {
         Decision decision = createDecision();
         Route route = Route.define(HttpMethod.POST, "/v1/{permitId}", TEXT).replyWith(Decision.class, exchange -> {
             Request.Dispatch dispatch = exchange.bindBody(Request.Dispatch.class);
-            Json.read(Json.write(new Request.Command(dispatch.requestId(), TEXT, Action.OPEN, false, null, false)), Request.Command.class);
+            Json.read(
+                    Json.write(new Request.Command(dispatch.requestId(), TEXT, Action.OPEN, false, null, false)),
+                    Request.Command.class);
             return CompletableFuture.completedFuture(decision);
         });
         User user = new User(TEXT, List.of(), false, List.of(), true);
         RequestDispatcher dispatcher = new RequestDispatcher(
-                List.of(route), token -> CompletableFuture.completedFuture(user), () -> TEXT, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
-        HttpServer server = vertx.createHttpServer().requestHandler(dispatcher).listen(0, HOST).await();
+                List.of(route),
+                token -> CompletableFuture.completedFuture(user),
+                () -> TEXT,
+                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+        HttpServer server = vertx.createHttpServer()
+                .requestHandler(dispatcher)
+                .listen(0, HOST)
+                .await();
         for (HttpVersion version : List.of(HttpVersion.HTTP_1_1, HttpVersion.HTTP_2)) {
-            HttpClient client = vertx.createHttpClient(new HttpClientOptions().setProtocolVersion(version).setHttp2ClearTextUpgrade(false));
+            HttpClient client = vertx.createHttpClient(
+                    new HttpClientOptions().setProtocolVersion(version).setHttp2ClearTextUpgrade(false));
             Context context = vertx.getOrCreateContext();
             for (int index = 0; index < REQUEST_COUNT; index++) {
-                Future.<Buffer>future(promise -> context.runOnContext(ignored -> sendRequest(client, server.actualPort()).onComplete(promise))).await();
+                Future.<Buffer>future(promise -> context.runOnContext(ignored ->
+                                sendRequest(client, server.actualPort()).onComplete(promise)))
+                        .await();
             }
             client.close().await();
         }
@@ -69,8 +80,24 @@ final class WarmUp {
     }
 
     private static Decision createDecision() {
-        Permit permit = new Permit(TEXT, PermitState.ISSUED, TEXT, TEXT, TEXT, TEXT, Action.OPEN, false, null, 0, 0, 0, TEXT, List.of());
+        Permit permit = new Permit(
+                TEXT, PermitState.ISSUED, TEXT, TEXT, TEXT, TEXT, Action.OPEN, false, null, 0, 0, 0, TEXT, List.of());
         List<Reason> reasons = List.of(Reason.of(ReasonCode.TAGGED, TEXT));
-        return new Decision(TEXT, Outcome.REFUSED, 0, permit, reasons, List.of(), false, 0, TEXT, TEXT, TEXT, TEXT, Action.OPEN, false, null);
+        return new Decision(
+                TEXT,
+                Outcome.REFUSED,
+                0,
+                permit,
+                reasons,
+                List.of(),
+                false,
+                0,
+                TEXT,
+                TEXT,
+                TEXT,
+                TEXT,
+                Action.OPEN,
+                false,
+                null);
     }
 }

@@ -12,6 +12,7 @@ import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicatedLogs;
 import io.interlock.replication.ReplicationEnvironment;
 import io.interlock.replication.ReplicationSettings;
+import io.interlock.server.http.ApiServer;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Identity;
 import io.interlock.transport.NettyEventLoop;
@@ -87,6 +88,7 @@ public final class ReplicaProcess implements AutoCloseable {
         new DiskSpaceMetrics(configuration.dataDirectory().toFile()).bindTo(registry);
         Replica replica = Replica.start(settings, environment);
         addAsynchronousShutdown(replica::stop);
+        resources.add(ApiServer.start(configuration.http(), replica.getService(), registry));
         addAsynchronousShutdown(() -> CompletableFuture.completedFuture(environment.log())
                 .thenComposeAsync(ReplicatedLog::transferLeadership, environment.stateLoop()));
         LOGGER.info(

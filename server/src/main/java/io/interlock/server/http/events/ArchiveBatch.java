@@ -2,11 +2,11 @@ package io.interlock.server.http.events;
 
 import io.interlock.archive.Archive;
 import io.interlock.archive.ArchiveEntry;
-import java.util.ArrayList;
-import io.vertx.core.buffer.Buffer;
 import io.interlock.core.api.Event;
-import java.util.List;
 import io.interlock.core.api.Resource;
+import io.vertx.core.buffer.Buffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The encoded events of consecutive archive entries, up to {@code lastVersion}. */
 record ArchiveBatch(List<EncodedEvent> events, long lastVersion) {
@@ -22,10 +22,12 @@ record ArchiveBatch(List<EncodedEvent> events, long lastVersion) {
             for (Resource resource : entry.listResources()) {
                 EventType type = EventType.findFor(resource);
                 if (type != null) {
-                    events.add(new EncodedEvent(type, type.encodeEvent(new Event(entry.networkVersion(), entry.wallTimeMs(), resource))));
+                    events.add(new EncodedEvent(
+                            type, type.encodeEvent(new Event(entry.networkVersion(), entry.wallTimeMs(), resource))));
                 }
             }
         }
-        return new ArchiveBatch(events, entries.isEmpty() ? afterVersion : entries.getLast().networkVersion());
+        return new ArchiveBatch(
+                events, entries.isEmpty() ? afterVersion : entries.getLast().networkVersion());
     }
 }

@@ -1,35 +1,36 @@
 package io.interlock.server.http.events;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.interlock.archive.Archive;
+import io.interlock.console.view.GridView;
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.state.InterlockState;
 import io.interlock.replica.ReplicaService;
+import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.replica.ReplicaStatus;
 import io.interlock.replica.ServiceException;
-import io.interlock.archive.Archive;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.Arrays;
-import java.util.concurrent.BlockingQueue;
-import io.vertx.core.buffer.Buffer;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
 import io.interlock.server.http.routing.Exchange;
-import java.util.concurrent.ExecutionException;
-import io.interlock.console.view.GridView;
-import java.util.HashMap;
+import io.interlock.server.http.routing.ProblemException;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
-import io.interlock.core.state.InterlockState;
-import io.interlock.core.InvalidInputException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.interlock.server.http.routing.ProblemException;
-import java.util.concurrent.Semaphore;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNullElse;
-import io.interlock.replica.ReplicaService.Consistency;
-import io.vertx.core.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Publishes events from its own thread. Each round takes one linearizable view of the grid, and reads logged events
@@ -50,7 +51,12 @@ public final class EventHub implements AutoCloseable {
      * @param elapsedMs the events so far include everything committed up to this long after the request was received
      */
     private record Heartbeat(
-            long networkVersion, long logTimeMs, long elapsedMs, long pendingOverrideCount, long inDoubtCount, ReplicaStatus replica) {}
+            long networkVersion,
+            long logTimeMs,
+            long elapsedMs,
+            long pendingOverrideCount,
+            long inDoubtCount,
+            ReplicaStatus replica) {}
 
     private static final class Subscriber {
         final long startNs = System.nanoTime();
@@ -105,7 +111,8 @@ public final class EventHub implements AutoCloseable {
 
     private static Subscriber createSubscriber(Exchange exchange) {
         String expected = "a list of " + Arrays.toString(EventType.values()).toLowerCase(Locale.ROOT);
-        Set<EventType> types = requireNonNullElse(exchange.parseParameter("types", expected, EventType::parseList), EventType.getDefaults());
+        Set<EventType> types = requireNonNullElse(
+                exchange.parseParameter("types", expected, EventType::parseList), EventType.getDefaults());
         if (exchange.findParameter("station") != null) {
             types.add(EventType.STATION);
         }
@@ -163,7 +170,8 @@ public final class EventHub implements AutoCloseable {
 
     private void publishRound() throws InterruptedException, ExecutionException {
         long startNs = System.nanoTime();
-        GridView view = service.queryStateCopy(Consistency.LINEARIZABLE, GridView::new).get();
+        GridView view =
+                service.queryStateCopy(Consistency.LINEARIZABLE, GridView::new).get();
         Frame frame = new Frame(view, previousView);
         previousView = view;
         round++;
@@ -177,10 +185,12 @@ public final class EventHub implements AutoCloseable {
             long cursor = subscriber.cursor;
             ArchiveBatch batch = batches.get(cursor);
             if (batch == null) {
-                if (batches.size() > 1 && System.nanoTime() - startNs > TimeUnit.MILLISECONDS.toNanos(PUBLISH_INTERVAL_MS)) {
+                if (batches.size() > 1
+                        && System.nanoTime() - startNs > TimeUnit.MILLISECONDS.toNanos(PUBLISH_INTERVAL_MS)) {
                     return;
                 }
-                batch = service.queryArchive(archive -> ArchiveBatch.readAfter(archive, cursor)).get();
+                batch = service.queryArchive(archive -> ArchiveBatch.readAfter(archive, cursor))
+                        .get();
                 batches.put(cursor, batch);
             }
             if (subscriber.types.contains(EventType.STATION) && !view.hasStation(subscriber.station)) {
@@ -193,8 +203,12 @@ public final class EventHub implements AutoCloseable {
 
     private Heartbeat createHeartbeat(GridView view, long elapsedNs) {
         return new Heartbeat(
-                view.getVersion(), view.getLogTimeMs(), TimeUnit.NANOSECONDS.toMillis(elapsedNs),
-                view.getPendingOverrideCount(), view.getInDoubtCount(), service.getStatus());
+                view.getVersion(),
+                view.getLogTimeMs(),
+                TimeUnit.NANOSECONDS.toMillis(elapsedNs),
+                view.getPendingOverrideCount(),
+                view.getInDoubtCount(),
+                service.getStatus());
     }
 
     private void publishTo(Subscriber subscriber, ArchiveBatch batch, Frame frame, Heartbeat heartbeat) {
@@ -210,7 +224,10 @@ public final class EventHub implements AutoCloseable {
         }
         subscriber.cursor = batch.lastVersion();
         subscriber.lastRound = round;
-        writeEvents(subscriber, logged.appendString("id: " + subscriber.cursor + "\n").appendBuffer(EventType.HEARTBEAT.encodeEvent(heartbeat)));
+        writeEvents(
+                subscriber,
+                logged.appendString("id: " + subscriber.cursor + "\n")
+                        .appendBuffer(EventType.HEARTBEAT.encodeEvent(heartbeat)));
     }
 
     private static Future<Void> writeEvents(Subscriber subscriber, Buffer events) {

@@ -1,19 +1,19 @@
 package io.interlock.server.http.events;
 
 import io.interlock.core.api.AdminChange;
-import java.util.Arrays;
-import io.vertx.core.buffer.Buffer;
-import java.util.stream.Collectors;
 import io.interlock.core.api.Decision;
-import java.util.EnumSet;
-import io.interlock.protocol.codec.Json;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
-import java.util.Set;
 import io.interlock.core.api.Tag;
+import io.interlock.protocol.codec.Json;
+import io.vertx.core.buffer.Buffer;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The name of a server-sent event. */
 enum EventType {

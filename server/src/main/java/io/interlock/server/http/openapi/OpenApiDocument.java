@@ -1,18 +1,18 @@
 package io.interlock.server.http.openapi;
 
-import io.interlock.protocol.http.ApiHeaders;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.function.Function;
-import io.vertx.core.http.HttpMethod;
-import io.interlock.protocol.codec.Json;
-import java.util.List;
-import java.util.Locale;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.interlock.protocol.http.Problem;
 import io.interlock.core.api.Role;
+import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.http.ApiHeaders;
+import io.interlock.protocol.http.Problem;
 import io.interlock.server.http.routing.Route;
 import io.interlock.server.http.routing.Route.Access;
 import io.interlock.server.http.routing.Route.Body;
+import io.vertx.core.http.HttpMethod;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
 
 /** Builds the OpenAPI 3.1 description of a route table. */
 public final class OpenApiDocument {
@@ -27,10 +27,15 @@ public final class OpenApiDocument {
         ObjectNode paths = document.putObject("paths");
         for (Route route : routes) {
             String method = route.method().name().toLowerCase(Locale.ROOT);
-            builder.describeOperation(route, paths.withObjectProperty(route.path()).putObject(method));
+            builder.describeOperation(
+                    route, paths.withObjectProperty(route.path()).putObject(method));
         }
         ObjectNode components = document.putObject("components").set("schemas", builder.schemas.getComponents());
-        components.putObject("securitySchemes").putObject("bearer").put("type", "http").put("scheme", "bearer");
+        components
+                .putObject("securitySchemes")
+                .putObject("bearer")
+                .put("type", "http")
+                .put("scheme", "bearer");
         return document;
     }
 
@@ -42,11 +47,16 @@ public final class OpenApiDocument {
                 roles.add(Role.ADMINISTRATOR.name());
             }
         }
-        route.getPathParameters().forEach(name -> addParameter(operation, name, "path").put("required", true));
-        route.queryParameters().forEach((name, description) -> addParameter(operation, name, "query").put("description", description));
+        route.getPathParameters()
+                .forEach(name -> addParameter(operation, name, "path").put("required", true));
+        route.queryParameters()
+                .forEach((name, description) ->
+                        addParameter(operation, name, "query").put("description", description));
         Body requestBody = route.requestBody();
         if (requestBody != null && !route.method().equals(HttpMethod.DELETE)) {
-            ObjectNode request = operation.putObject("requestBody").put("description", "At most " + route.maxBodyBytes() + " bytes.");
+            ObjectNode request = operation
+                    .putObject("requestBody")
+                    .put("description", "At most " + route.maxBodyBytes() + " bytes.");
             addContent(request, requestBody, type -> schemas.describeRecord(type, route.getPathParameters()));
         }
         ObjectNode responses = operation.putObject("responses");
@@ -54,15 +64,22 @@ public final class OpenApiDocument {
                 responses.putObject("200").put("description", "Success. A refused command is a success too."),
                 route.responseBody(),
                 route.responseBody().isList() ? schemas::describeArray : schemas::describeType);
-        responses.putObject("default")
-                .put("description", "4xx: bad input. 429: overload. 503: the outcome is unknown until a retry settles it.")
+        responses
+                .putObject("default")
+                .put(
+                        "description",
+                        "4xx: bad input. 429: overload. 503: the outcome is unknown until a retry settles it.")
                 .putObject("content")
                 .putObject(Problem.MEDIA_TYPE)
                 .set("schema", schemas.describeType(Problem.class));
     }
 
     private static ObjectNode addParameter(ObjectNode operation, String name, String location) {
-        ObjectNode parameter = operation.withArrayProperty("parameters").addObject().put("name", name).put("in", location);
+        ObjectNode parameter = operation
+                .withArrayProperty("parameters")
+                .addObject()
+                .put("name", name)
+                .put("in", location);
         parameter.putObject("schema").put("type", "string");
         return parameter;
     }

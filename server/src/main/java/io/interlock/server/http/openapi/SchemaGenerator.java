@@ -1,21 +1,34 @@
 package io.interlock.server.http.openapi;
 
-import io.interlock.protocol.codec.Json;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.protocol.codec.Json;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Derives JSON Schemas from records, by the same nullness rules as the JSON codec. */
 final class SchemaGenerator {
     private static final Map<Class<?>, String> SCALAR_TYPES = Map.of(
-            String.class, "string", boolean.class, "boolean", int.class, "integer", Integer.class, "integer",
-            long.class, "integer", Long.class, "integer", double.class, "number");
+            String.class,
+            "string",
+            boolean.class,
+            "boolean",
+            int.class,
+            "integer",
+            Integer.class,
+            "integer",
+            long.class,
+            "integer",
+            Long.class,
+            "integer",
+            double.class,
+            "number");
 
     private final ObjectNode components = Json.getMapper().createObjectNode();
 
@@ -55,11 +68,17 @@ final class SchemaGenerator {
         for (RecordComponent component : type.getRecordComponents()) {
             ObjectNode property = describeType(component.getGenericType());
             if (component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
-                properties.putObject(component.getName()).putArray("anyOf").add(property).addObject().put("type", "null");
+                properties
+                        .putObject(component.getName())
+                        .putArray("anyOf")
+                        .add(property)
+                        .addObject()
+                        .put("type", "null");
                 continue;
             }
             properties.set(component.getName(), property);
-            boolean hasDefault = component.getType().isPrimitive() || component.getGenericType() instanceof ParameterizedType;
+            boolean hasDefault =
+                    component.getType().isPrimitive() || component.getGenericType() instanceof ParameterizedType;
             if (!hasDefault && !optionalFields.contains(component.getName())) {
                 schema.withArrayProperty("required").add(component.getName());
             }

@@ -1,24 +1,20 @@
 package io.interlock.server.http.routes;
 
-import io.interlock.core.api.AdminChange;
-import io.interlock.core.state.InterlockState;
-import java.util.List;
-import io.interlock.core.api.Request;
-import io.interlock.core.api.Role;
-import io.interlock.server.http.routing.Route;
-import io.interlock.core.rules.RuleModes;
-import io.interlock.core.api.SensorOutage;
-import io.interlock.core.api.Token;
-import io.interlock.core.api.User;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
-import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
-import io.interlock.server.http.routing.Route.Access;
-import io.interlock.replica.ReplicaService.Consistency;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+
+import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Role;
+import io.interlock.core.api.SensorOutage;
+import io.interlock.core.api.Token;
+import io.interlock.core.api.User;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.core.state.InterlockState;
+import io.interlock.server.http.routing.Route;
+import java.util.List;
 
 /** Users, tokens, rule modes and the changes that need two administrators. */
 final class AdministrationRoutes {
@@ -27,20 +23,31 @@ final class AdministrationRoutes {
     static List<Route> createChangeRoutes(RouteContext context) {
         return List.of(
                 context.defineLoggedRequest(
-                        Route.define(POST, "/v1/changes", "Propose a change of a rule mode, user, token, sensor or tag owner"),
-                        Request.ProposeChange.class, AdminChange.class),
+                        Route.define(
+                                POST,
+                                "/v1/changes",
+                                "Propose a change of a rule mode, user, token, sensor or tag owner"),
+                        Request.ProposeChange.class,
+                        AdminChange.class),
                 context.defineLoggedRequest(
-                        Route.define(POST, "/v1/changes/{changeId}/approve", "Approve and apply another administrator's proposal"),
-                        Request.ApproveChange.class, AdminChange.class),
+                        Route.define(
+                                POST,
+                                "/v1/changes/{changeId}/approve",
+                                "Approve and apply another administrator's proposal"),
+                        Request.ApproveChange.class,
+                        AdminChange.class),
                 context.defineLoggedRequest(
                         Route.define(DELETE, "/v1/changes/{changeId}", "Reject or withdraw a proposal"),
-                        Request.RejectChange.class, AdminChange.class),
+                        Request.RejectChange.class,
+                        AdminChange.class),
                 Route.define(GET, "/v1/changes", "List the proposals that await approval")
-                        .replyWithList(AdminChange.class, exchange -> context.readState(InterlockState::getProposedChanges)),
+                        .replyWithList(
+                                AdminChange.class, exchange -> context.readState(InterlockState::getProposedChanges)),
                 Route.define(GET, "/v1/rules", "Get the configured rule modes; other rules have their default")
                         .replyWith(RuleModes.class, exchange -> context.readState(InterlockState::getRuleModes)),
                 Route.define(GET, "/v1/sensor-outages", "List the voltage sensors that are out of service")
-                        .replyWithList(SensorOutage.class, exchange -> context.readState(InterlockState::getSensorOutages)));
+                        .replyWithList(
+                                SensorOutage.class, exchange -> context.readState(InterlockState::getSensorOutages)));
     }
 
     static List<Route> createUserRoutes(RouteContext context) {
@@ -51,16 +58,22 @@ final class AdministrationRoutes {
                         .replyWithList(User.class, exchange -> context.readState(InterlockState::getUsers)),
                 context.defineLoggedRequest(
                         Route.define(POST, "/v1/tokens", "Register the SHA-256 hash of another token of your own"),
-                        Request.IssueOwnToken.class, Token.class),
+                        Request.IssueOwnToken.class,
+                        Token.class),
                 context.defineLoggedRequest(
-                        Route.define(DELETE, "/v1/tokens/{tokenId}", "Revoke a token"), Request.RevokeToken.class, Token.class),
+                        Route.define(DELETE, "/v1/tokens/{tokenId}", "Revoke a token"),
+                        Request.RevokeToken.class,
+                        Token.class),
                 Route.define(GET, "/v1/tokens", "List your tokens or, as an administrator, all tokens")
-                        .replyWithList(Token.class, exchange -> context.readState(state -> listTokens(state, exchange.getUser()))));
+                        .replyWithList(
+                                Token.class,
+                                exchange -> context.readState(state -> listTokens(state, exchange.getUser()))));
     }
 
     private static List<Token> listTokens(InterlockState state, User user) {
         return state.getTokens().stream()
-                .filter(token -> user.hasRole(Role.ADMINISTRATOR) || token.user().equals(user.name()))
+                .filter(token ->
+                        user.hasRole(Role.ADMINISTRATOR) || token.user().equals(user.name()))
                 .toList();
     }
 }

@@ -1,26 +1,26 @@
 package io.interlock.server.http.routes;
 
-import io.interlock.server.http.routing.Exchange;
-import io.interlock.replica.ReplicaService;
-import io.interlock.replica.ReplicaStatus;
-import io.interlock.transport.Addresses;
-import io.vertx.core.buffer.Buffer;
-import java.util.concurrent.CompletableFuture;
-import io.interlock.server.http.routing.Content;
-import io.interlock.core.InvalidInputException;
-import java.util.List;
-import io.interlock.protocol.http.MemberAddress;
-import io.interlock.server.http.routing.ProblemException;
-import io.interlock.server.http.routing.Route;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.protocol.http.MemberAddress;
+import io.interlock.replica.ReplicaService;
+import io.interlock.replica.ReplicaStatus;
+import io.interlock.server.http.routing.Content;
+import io.interlock.server.http.routing.Exchange;
+import io.interlock.server.http.routing.ProblemException;
+import io.interlock.server.http.routing.Route;
 import io.interlock.server.http.routing.Route.Access;
-import io.interlock.replica.ReplicaService.Consistency;
+import io.interlock.transport.Addresses;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.vertx.core.buffer.Buffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Status, health, metrics, membership and backup. */
 final class ClusterRoutes {
@@ -61,7 +61,9 @@ final class ClusterRoutes {
                         .replyWith(ReplicaStatus.class, exchange -> addMember(exchange.bindBody(MemberAddress.class))),
                 Route.define(DELETE, "/v1/cluster/members/{replicaId}", "Remove a replica other than the leader")
                         .setAccess(Access.ADMINISTRATOR)
-                        .replyWith(ReplicaStatus.class, exchange -> getStatusAfter(service.removeMember(exchange.getParameter("replicaId")))),
+                        .replyWith(
+                                ReplicaStatus.class,
+                                exchange -> getStatusAfter(service.removeMember(exchange.getParameter("replicaId")))),
                 Route.define(POST, "/v1/cluster/leadership-transfer", "Move leadership to another replica")
                         .setAccess(Access.ADMINISTRATOR)
                         .replyWith(ReplicaStatus.class, exchange -> getStatusAfter(service.transferLeadership())),
@@ -71,8 +73,13 @@ final class ClusterRoutes {
     }
 
     private CompletableFuture<?> downloadBackup(Exchange exchange) {
-        return context.downloads().streamResponse(exchange, GZIP, output -> service.createBackup()
-                .thenApplyAsync(Downloads.createStage(backup -> backup.writeTo(output)), context.workers()));
+        return context.downloads()
+                .streamResponse(
+                        exchange,
+                        GZIP,
+                        output -> service.createBackup()
+                                .thenApplyAsync(
+                                        Downloads.createStage(backup -> backup.writeTo(output)), context.workers()));
     }
 
     private CompletableFuture<Content> checkReadiness() {

@@ -1,26 +1,21 @@
 package io.interlock.server.http.routes;
 
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+
 import io.interlock.core.api.Acknowledgement;
 import io.interlock.core.api.Decision;
-import io.interlock.core.state.InterlockState;
-import java.util.List;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
-import io.interlock.server.http.routing.Route;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
-import static io.vertx.core.http.HttpMethod.DELETE;
-import static io.vertx.core.http.HttpMethod.GET;
-import static io.vertx.core.http.HttpMethod.POST;
-import static io.vertx.core.http.HttpMethod.PUT;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
-import io.interlock.server.http.routing.Route.Access;
-import io.interlock.replica.ReplicaService.Consistency;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.interlock.core.state.InterlockState;
+import io.interlock.server.http.routing.Route;
+import java.util.List;
 
 /** Commands, permits, overrides and tags. */
 final class CommandRoutes {
@@ -30,19 +25,25 @@ final class CommandRoutes {
         return List.of(
                 context.defineLoggedRequest(
                         Route.define(POST, "/v1/commands", "Request a permit, and optionally dispatch it at once"),
-                        Request.Command.class, Decision.class),
+                        Request.Command.class,
+                        Decision.class),
                 context.defineLoggedRequest(
-                        Route.define(POST, "/v1/permits/{permitId}/dispatch", "Check a permit again and send its command"),
-                        Request.Dispatch.class, Decision.class),
+                        Route.define(
+                                POST, "/v1/permits/{permitId}/dispatch", "Check a permit again and send its command"),
+                        Request.Dispatch.class,
+                        Decision.class),
                 context.defineLoggedRequest(
                         Route.define(DELETE, "/v1/permits/{permitId}", "Cancel an issued permit"),
-                        Request.CancelPermit.class, Permit.class),
+                        Request.CancelPermit.class,
+                        Permit.class),
                 context.defineLoggedRequest(
                         Route.define(POST, "/v1/permits/{permitId}/release", "Sign the release of an in-doubt permit"),
-                        Request.ReleasePermit.class, Permit.class),
+                        Request.ReleasePermit.class,
+                        Permit.class),
                 context.defineLoggedRequest(
                         Route.define(POST, "/v1/no-operation", "Commit an empty log entry, to measure latency"),
-                        Request.NoOperation.class, Acknowledgement.class),
+                        Request.NoOperation.class,
+                        Acknowledgement.class),
                 Route.define(POST, "/v1/what-if", "Preview a command without reserving or logging anything")
                         .acceptJson(WhatIfRequest.class)
                         .replyWith(WhatIfResult.class, exchange -> {
@@ -50,12 +51,15 @@ final class CommandRoutes {
                             return context.readStateCopy(state -> state.previewCommand(request));
                         }),
                 Route.define(GET, "/v1/permits", "List the issued, dispatched and in-doubt permits")
-                        .replyWithList(Permit.class, exchange -> context.readState(InterlockState::getOutstandingPermits)),
+                        .replyWithList(
+                                Permit.class, exchange -> context.readState(InterlockState::getOutstandingPermits)),
                 Route.define(GET, "/v1/permits/{permitId}", "Get an outstanding or ended permit")
                         .replyWith(Permit.class, exchange -> {
                             String id = exchange.getParameter("permitId");
-                            return context.service().findPermit(id)
-                                    .thenApply(permit -> permit.orElseThrow(() -> RejectedException.createNotFound("permit", id)));
+                            return context.service()
+                                    .findPermit(id)
+                                    .thenApply(permit ->
+                                            permit.orElseThrow(() -> RejectedException.createNotFound("permit", id)));
                         }));
     }
 
@@ -63,24 +67,32 @@ final class CommandRoutes {
         return List.of(
                 context.defineLoggedRequest(
                         Route.define(POST, "/v1/overrides", "Request an override of a refused decision"),
-                        Request.RequestOverride.class, RuleOverride.class),
+                        Request.RequestOverride.class,
+                        RuleOverride.class),
                 context.defineLoggedRequest(
                         Route.define(POST, "/v1/overrides/{overrideId}/approve", "Approve another user's override"),
-                        Request.ApproveOverride.class, RuleOverride.class),
+                        Request.ApproveOverride.class,
+                        RuleOverride.class),
                 Route.define(GET, "/v1/overrides", "List the requested and approved overrides")
-                        .replyWithList(RuleOverride.class, exchange -> context.readState(InterlockState::getOverrides)));
+                        .replyWithList(
+                                RuleOverride.class, exchange -> context.readState(InterlockState::getOverrides)));
     }
 
     static List<Route> createTagRoutes(RouteContext context) {
         return List.of(
                 context.defineLoggedRequest(
                         Route.define(POST, "/v1/tags", "Add a do-not-operate tag, a hold or a portable earth"),
-                        Request.AddTag.class, Tag.class),
+                        Request.AddTag.class,
+                        Tag.class),
                 context.defineLoggedRequest(
-                        Route.define(POST, "/v1/tags/{tagId}/join", "Become an owner of a tag"), Request.JoinTag.class, Tag.class),
+                        Route.define(POST, "/v1/tags/{tagId}/join", "Become an owner of a tag"),
+                        Request.JoinTag.class,
+                        Tag.class),
                 context.defineLoggedRequest(
-                        Route.define(DELETE, "/v1/tags/{tagId}", "Stop owning a tag; it is removed with its last owner"),
-                        Request.RemoveTag.class, Tag.class),
+                        Route.define(
+                                DELETE, "/v1/tags/{tagId}", "Stop owning a tag; it is removed with its last owner"),
+                        Request.RemoveTag.class,
+                        Tag.class),
                 Route.define(GET, "/v1/tags", "List the tags and portable earths")
                         .replyWithList(Tag.class, exchange -> context.readState(InterlockState::getTags)));
     }

@@ -1,32 +1,22 @@
 package io.interlock.server.http.routes;
 
-import io.interlock.protocol.http.ApiHeaders;
-import java.util.concurrent.CompletableFuture;
-import io.interlock.server.http.routing.Content;
-import io.interlock.core.api.Decision;
-import io.interlock.archive.DecisionExport;
-import io.interlock.core.api.DecisionPage;
-import io.interlock.archive.DecisionQuery;
-import io.interlock.server.http.routing.Exchange;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.time.OffsetDateTime;
-import io.interlock.core.api.Outcome;
-import java.io.OutputStream;
-import io.interlock.core.api.RejectedException;
-import io.interlock.server.http.routing.Route;
-import java.io.UncheckedIOException;
-import static java.util.Objects.requireNonNullElse;
-import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
-import static io.vertx.core.http.HttpMethod.POST;
-import static io.vertx.core.http.HttpMethod.PUT;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
-import io.interlock.server.http.routing.Route.Access;
-import io.interlock.replica.ReplicaService.Consistency;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import static java.util.Objects.requireNonNullElse;
+
+import io.interlock.archive.DecisionExport;
+import io.interlock.archive.DecisionQuery;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.DecisionPage;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.RejectedException;
+import io.interlock.protocol.http.ApiHeaders;
+import io.interlock.server.http.routing.Content;
+import io.interlock.server.http.routing.Exchange;
+import io.interlock.server.http.routing.Route;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Lookup, search and export of logged decisions. */
 final class DecisionRoutes {
@@ -41,9 +31,12 @@ final class DecisionRoutes {
 
     List<Route> createRoutes() {
         return List.of(
-                Route.define(GET, "/v1/decisions/{decisionId}", "Get a logged decision").replyWith(Decision.class, this::getDecision),
+                Route.define(GET, "/v1/decisions/{decisionId}", "Get a logged decision")
+                        .replyWith(Decision.class, this::getDecision),
                 addFilters(Route.define(GET, "/v1/decisions", "Search the decisions, newest first"))
-                        .addQueryParameter("limit", "The page size: 1 to %d, default %d.".formatted(DecisionQuery.MAX_LIMIT, DEFAULT_LIMIT))
+                        .addQueryParameter(
+                                "limit",
+                                "The page size: 1 to %d, default %d.".formatted(DecisionQuery.MAX_LIMIT, DEFAULT_LIMIT))
                         .addQueryParameter("cursor", "The nextCursor of the previous page.")
                         .replyWith(DecisionPage.class, this::searchDecisions),
                 addFilters(Route.define(GET, "/v1/decision-export", "Export all matching decisions, newest first"))
@@ -62,7 +55,8 @@ final class DecisionRoutes {
 
     private CompletableFuture<Decision> getDecision(Exchange exchange) {
         String id = exchange.getParameter("decisionId");
-        return context.service().findDecision(id)
+        return context.service()
+                .findDecision(id)
                 .thenApply(decision -> decision.orElseThrow(() -> RejectedException.createNotFound("decision", id)));
     }
 
@@ -74,9 +68,16 @@ final class DecisionRoutes {
 
     private CompletableFuture<?> exportDecisions(Exchange exchange) {
         DecisionQuery query = parseQuery(exchange, DecisionQuery.MAX_LIMIT);
-        DecisionExport format = requireNonNullElse(exchange.parseEnumParameter("format", DecisionExport.class), DecisionExport.JSONL);
+        DecisionExport format =
+                requireNonNullElse(exchange.parseEnumParameter("format", DecisionExport.class), DecisionExport.JSONL);
         String mediaType = format == DecisionExport.CSV ? ApiHeaders.CSV : JSON_LINES;
-        return context.downloads().streamResponse(exchange, mediaType, output -> context.service().queryArchive(Downloads.createStage(archive -> format.writeDecisions(archive, query, output))));
+        return context.downloads()
+                .streamResponse(
+                        exchange,
+                        mediaType,
+                        output -> context.service()
+                                .queryArchive(Downloads.createStage(
+                                        archive -> format.writeDecisions(archive, query, output))));
     }
 
     private static DecisionQuery parseQuery(Exchange exchange, int limit) {
@@ -93,6 +94,8 @@ final class DecisionRoutes {
 
     private static @Nullable Long parseTimeMs(Exchange exchange, String name) {
         return exchange.parseParameter(
-                name, "a time such as 2027-01-31T08:00:00Z", text -> OffsetDateTime.parse(text).toInstant().toEpochMilli());
+                name,
+                "a time such as 2027-01-31T08:00:00Z",
+                text -> OffsetDateTime.parse(text).toInstant().toEpochMilli());
     }
 }

@@ -1,19 +1,19 @@
 package io.interlock.server.http.routes;
 
-import java.io.UncheckedIOException;
-import io.vertx.core.buffer.Buffer;
-import java.io.BufferedOutputStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import io.interlock.server.http.routing.Exchange;
-import java.util.function.Function;
+import io.interlock.server.http.routing.ProblemException;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import io.interlock.server.http.routing.ProblemException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Streams responses of any size from a worker thread, which blocks while the client is slow. */
 final class Downloads {
@@ -24,7 +24,8 @@ final class Downloads {
     private final Semaphore slots = new Semaphore(MAX_CONCURRENT_DOWNLOADS);
 
     /** Ends the response when the future of {@code writer} completes. An error before the first chunk keeps its status. */
-    CompletableFuture<?> streamResponse(Exchange exchange, String mediaType, Function<OutputStream, CompletableFuture<?>> writer) {
+    CompletableFuture<?> streamResponse(
+            Exchange exchange, String mediaType, Function<OutputStream, CompletableFuture<?>> writer) {
         if (!slots.tryAcquire()) {
             throw new ProblemException(429, MAX_CONCURRENT_DOWNLOADS + " downloads are already in progress");
         }

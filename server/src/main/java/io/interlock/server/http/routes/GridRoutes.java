@@ -1,39 +1,34 @@
 package io.interlock.server.http.routes;
 
-import io.interlock.protocol.http.ApiHeaders;
-import java.util.concurrent.CompletableFuture;
-import io.interlock.server.http.routing.Content;
-import io.interlock.server.http.events.EventHub;
-import io.interlock.server.http.routing.Exchange;
-import java.util.function.Function;
-import io.interlock.protocol.http.GridColoring;
-import io.interlock.protocol.http.GridOverview;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import io.interlock.console.diagram.StationDiagram;
+import io.interlock.console.diagram.StationLayout;
 import io.interlock.console.view.GridView;
-import io.interlock.core.state.InterlockState;
-import java.util.List;
 import io.interlock.console.view.ModelSearch;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
 import io.interlock.core.schedule.Planner;
-import io.interlock.server.http.routing.Route;
 import io.interlock.core.schedule.Schedule;
 import io.interlock.core.schedule.ScheduleChecker;
-import io.interlock.protocol.codec.ScheduleFiles;
 import io.interlock.core.schedule.ScheduleReport;
+import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.codec.ScheduleFiles;
+import io.interlock.protocol.http.ApiHeaders;
+import io.interlock.protocol.http.GridColoring;
+import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
-import io.interlock.console.diagram.StationDiagram;
-import io.interlock.console.diagram.StationLayout;
-import io.interlock.core.api.StationLink;
-import static io.vertx.core.http.HttpMethod.DELETE;
-import static io.vertx.core.http.HttpMethod.GET;
-import static io.vertx.core.http.HttpMethod.POST;
-import static io.vertx.core.http.HttpMethod.PUT;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
-import io.interlock.server.http.routing.Route.Access;
-import io.interlock.replica.ReplicaService.Consistency;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.interlock.server.http.events.EventHub;
+import io.interlock.server.http.routing.Content;
+import io.interlock.server.http.routing.Exchange;
+import io.interlock.server.http.routing.Route;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Views of the grid, schedules and plans. None of them changes state. */
 final class GridRoutes {
@@ -49,14 +44,24 @@ final class GridRoutes {
                         .replyWith(GridOverview.class, exchange -> readView(view -> view.getOverview(null))),
                 Route.define(GET, "/v1/coloring", "Get the color of every section at one version")
                         .replyWith(GridColoring.class, exchange -> readView(view -> view.getColoring(null))),
-                Route.define(GET, "/v1/stations/{station}/coloring", "Get a station's colors, readings, permits and tags")
-                        .replyWith(StationColoring.class, exchange -> readView(view -> view.getStation(exchange.getParameter("station")))),
-                Route.define(GET, "/v1/stations/{station}/diagram", "Get the geometry of a station's single-line diagram")
+                Route.define(
+                                GET,
+                                "/v1/stations/{station}/coloring",
+                                "Get a station's colors, readings, permits and tags")
+                        .replyWith(
+                                StationColoring.class,
+                                exchange -> readView(view -> view.getStation(exchange.getParameter("station")))),
+                Route.define(
+                                GET,
+                                "/v1/stations/{station}/diagram",
+                                "Get the geometry of a station's single-line diagram")
                         .replyWith(StationDiagram.class, this::drawStation),
                 Route.define(GET, "/v1/links", "List the age and gateways of every station link")
-                        .replyWithList(StationLink.class, exchange -> context.readState(InterlockState::getStationLinks)),
+                        .replyWithList(
+                                StationLink.class, exchange -> context.readState(InterlockState::getStationLinks)),
                 Route.define(GET, "/v1/search", "Find stations and equipment by name or id")
-                        .addQueryParameter("text", "Words that must all occur in the name, the id or the station's name.")
+                        .addQueryParameter(
+                                "text", "Words that must all occur in the name, the id or the station's name.")
                         .replyWithList(SearchHit.class, this::searchModel),
                 Route.define(GET, "/v1/events", "Stream changes as server-sent events")
                         .addQueryParameter("types", "A comma-separated list of event types.")
@@ -87,7 +92,8 @@ final class GridRoutes {
 
     private CompletableFuture<Content> checkSchedule(Exchange exchange) {
         return supplyAsync(() -> ScheduleFiles.parseSchedule(exchange.body().getBytes()), context.workers())
-                .thenCompose(schedule -> context.readStateCopy(state -> ScheduleChecker.checkSchedule(state, schedule)));
+                .thenCompose(
+                        schedule -> context.readStateCopy(state -> ScheduleChecker.checkSchedule(state, schedule)));
     }
 
     private CompletableFuture<Content> createPlan(Exchange exchange) {

@@ -1,40 +1,33 @@
 package io.interlock.server.http.routes;
 
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
-import io.interlock.protocol.http.ApiHeaders;
-import io.vertx.core.buffer.Buffer;
-import java.util.concurrent.CompletableFuture;
-import io.interlock.server.http.routing.Content;
 import io.interlock.core.api.EncodedModel;
-import io.interlock.server.http.routing.Exchange;
-import io.interlock.core.model.GridModel;
-import java.io.IOException;
-import io.interlock.core.state.InterlockState;
-import io.interlock.protocol.codec.Json;
-import java.util.List;
-import io.interlock.protocol.codec.ModelCodec;
-import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.modelreview.ModelDiff;
-import java.io.OutputStream;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
-import io.interlock.server.http.routing.Route;
-import java.io.UncheckedIOException;
-import static io.vertx.core.http.HttpMethod.DELETE;
-import static io.vertx.core.http.HttpMethod.GET;
-import static io.vertx.core.http.HttpMethod.POST;
-import static io.vertx.core.http.HttpMethod.PUT;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
-import io.interlock.server.http.routing.Route.Access;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.codec.ModelCodec;
+import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.replica.ReplicaService.Consistency;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.interlock.server.http.routing.Exchange;
+import io.interlock.server.http.routing.Route;
+import io.interlock.server.http.routing.Route.Access;
+import io.vertx.core.buffer.Buffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The active model, and the proposal and review of a new one. */
 final class ModelRoutes {
     private static final int MAX_MODEL_BYTES = 256 << 20;
-    private static final int MAX_DIFF_ENTRIES = 200;
 
     private final RouteContext context;
 
@@ -54,15 +47,33 @@ final class ModelRoutes {
                         .addQueryParameter("requestId", "The idempotency key.")
                         .acceptBody(ModelDefinition.class, maxBytes, ApiHeaders.JSON)
                         .replyWith(AdminChange.class, this::proposeModel),
-                Route.define(GET, "/v1/proposed-models/{modelHash}/diff", "Compare a proposed model with the active one")
+                Route.define(GET, "/v1/changes/{changeId}/model", "Download a proposed model, to review it")
                         .setAccess(Access.ADMINISTRATOR)
-                        .replyWith(ModelDiff.class, this::compareModels));
+                        .replyWith(ModelDefinition.class, this::downloadProposedModel));
     }
 
     private CompletableFuture<?> downloadModel(Exchange exchange) {
-        return context.downloads().streamResponse(exchange, ApiHeaders.JSON, output -> context.service()
-                .queryState(Consistency.LINEARIZABLE, InterlockState::getModel)
-                .thenApplyAsync(Downloads.createStage(model -> Json.getMapper().writeValue(output, model.getDefinition())), context.workers()));
+        return streamModel(exchange, InterlockState::getModel, GridModel::getDefinition);
+    }
+
+    private CompletableFuture<?> downloadProposedModel(Exchange exchange) {
+        String changeId = exchange.getParameter("changeId");
+        return streamModel(exchange, state -> findProposedModel(state, changeId), ModelCodec::decodeModel);
+    }
+
+    /** Runs {@code query} on the state thread, and {@code decoder} on a worker. */
+    private <T> CompletableFuture<?> streamModel(
+            Exchange exchange, Function<InterlockState, T> query, Function<T, ModelDefinition> decoder) {
+        return context.downloads()
+                .streamResponse(
+                        exchange,
+                        ApiHeaders.JSON,
+                        output -> context.service()
+                                .queryState(Consistency.LINEARIZABLE, query)
+                                .thenApplyAsync(
+                                        Downloads.createStage(
+                                                model -> Json.getMapper().writeValue(output, decoder.apply(model))),
+                                        context.workers()));
     }
 
     private CompletableFuture<Resource> proposeModel(Exchange exchange) {
@@ -78,18 +89,13 @@ final class ModelRoutes {
         return ModelCodec.encodeModel(GridModel.compile(definition).getDefinition());
     }
 
-    private CompletableFuture<Content> compareModels(Exchange exchange) {
-        String hash = exchange.getParameter("modelHash");
-        return context.service()
-                .queryState(Consistency.LINEARIZABLE, InterlockState::getProposedModels)
-                .thenCompose(proposals -> context.readModel(active -> compareWithProposal(active, proposals, hash)));
-    }
-
-    private synchronized ModelDiff compareWithProposal(GridModel active, List<EncodedModel> proposals, String hash) {
-        EncodedModel proposed = proposals.stream()
-                .filter(model -> model.hash().equals(hash))
+    private static EncodedModel findProposedModel(InterlockState state, String changeId) {
+        return state.getProposedModels().stream()
+                .filter(model -> state.getProposedChanges().stream()
+                        .anyMatch(change -> change.id().equals(changeId)
+                                && change.action() instanceof AdminAction.ActivateModel action
+                                && action.modelHash().equals(model.hash())))
                 .findFirst()
-                .orElseThrow(() -> RejectedException.createNotFound("proposed model", hash));
-        return ModelDiff.compareModels(active, GridModel.compile(ModelCodec.decodeModel(proposed))).limitEntries(MAX_DIFF_ENTRIES);
+                .orElseThrow(() -> RejectedException.createNotFound("model proposal", changeId));
     }
 }

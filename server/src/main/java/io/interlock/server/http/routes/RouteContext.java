@@ -1,18 +1,18 @@
 package io.interlock.server.http.routes;
 
-import io.interlock.replica.ReplicaService;
-import java.util.concurrent.CompletableFuture;
-import io.interlock.server.http.routing.Content;
-import io.interlock.server.http.routing.Exchange;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
-import io.interlock.core.model.GridModel;
-import io.interlock.core.state.InterlockState;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
-import io.interlock.server.http.routing.Route;
 import io.interlock.core.api.Submission;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.state.InterlockState;
+import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaService.Consistency;
+import io.interlock.server.http.routing.Content;
+import io.interlock.server.http.routing.Exchange;
+import io.interlock.server.http.routing.Route;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** What the routes share: the replica, worker threads for parsing and encoding, and the ways to read and write state. */
 record RouteContext(ReplicaService service, Executor workers, Downloads downloads) {

@@ -1,30 +1,30 @@
 package io.interlock.server.http.routes;
 
-import io.interlock.replica.ReplicaService;
-import io.interlock.protocol.http.ApiHeaders;
-import java.util.ArrayList;
-import io.interlock.server.http.routing.Content;
-import io.interlock.server.http.events.EventHub;
-import java.util.concurrent.Executor;
-import java.util.List;
-import io.interlock.server.http.openapi.OpenApiDocument;
-import io.interlock.server.http.routing.Route;
-import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
-import static io.vertx.core.http.HttpMethod.POST;
-import static io.vertx.core.http.HttpMethod.PUT;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import io.interlock.protocol.http.ApiHeaders;
+import io.interlock.replica.ReplicaService;
+import io.interlock.server.http.events.EventHub;
+import io.interlock.server.http.openapi.OpenApiDocument;
+import io.interlock.server.http.routing.Content;
+import io.interlock.server.http.routing.Route;
 import io.interlock.server.http.routing.Route.Access;
-import io.interlock.replica.ReplicaService.Consistency;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
 
 /** All routes of a replica. */
 public final class RouteTable {
     private RouteTable() {}
 
     public static List<Route> createRoutes(
-            ReplicaService service, Executor workers, EventHub eventHub, PrometheusMeterRegistry registry, List<String> peerUrls) {
+            ReplicaService service,
+            Executor workers,
+            EventHub eventHub,
+            PrometheusMeterRegistry registry,
+            List<String> peerUrls) {
         RouteContext context = new RouteContext(service, workers, new Downloads());
         ClusterRoutes clusterRoutes = new ClusterRoutes(context);
         List<Route> routes = new ArrayList<>();
@@ -43,7 +43,8 @@ public final class RouteTable {
                 .setAccess(Access.PUBLIC)
                 .replyWithMedia(
                         List.of(ApiHeaders.JSON),
-                        exchange -> supplyAsync(() -> Content.encodeJson(OpenApiDocument.describeRoutes(routes)), workers)));
+                        exchange -> supplyAsync(
+                                () -> Content.encodeJson(OpenApiDocument.describeRoutes(routes)), workers)));
         return List.copyOf(routes);
     }
 }

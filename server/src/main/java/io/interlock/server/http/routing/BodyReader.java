@@ -1,8 +1,8 @@
 package io.interlock.server.http.routing;
 
 import io.vertx.core.buffer.Buffer;
-import java.util.concurrent.CompletableFuture;
 import io.vertx.core.http.HttpServerRequest;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
 /** Buffers request bodies, within a limit for each request and a limit for all partly received ones together. */

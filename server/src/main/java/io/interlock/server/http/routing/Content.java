@@ -1,8 +1,8 @@
 package io.interlock.server.http.routing;
 
+import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.ApiHeaders;
 import io.vertx.core.buffer.Buffer;
-import io.interlock.protocol.codec.Json;
 
 /** An encoded response body. Large replies are encoded on a worker thread, so that they do not delay commands. */
 public record Content(String mediaType, Buffer body) {

@@ -1,18 +1,19 @@
 package io.interlock.server.http.routing;
 
-import java.util.Arrays;
-import io.vertx.core.buffer.Buffer;
-import java.time.format.DateTimeParseException;
-import java.util.function.Function;
-import io.vertx.core.http.HttpServerRequest;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.User;
 import io.interlock.protocol.codec.Json;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import java.time.format.DateTimeParseException;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.interlock.core.api.User;
-import static java.util.Objects.requireNonNull;
 
 /**
  * An authenticated request with its complete body.
@@ -20,7 +21,11 @@ import static java.util.Objects.requireNonNull;
  * @param parameters the path and query parameters
  * @param user null on a public route
  */
-public record Exchange(HttpServerRequest request, Map<String, String> parameters, @Nullable User user, Buffer body) {
+public record Exchange(
+        HttpServerRequest request,
+        Map<String, String> parameters,
+        @Nullable User user,
+        Buffer body) {
     public User getUser() {
         return requireNonNull(user);
     }
@@ -43,13 +48,16 @@ public record Exchange(HttpServerRequest request, Map<String, String> parameters
         try {
             return value == null ? null : parser.apply(value);
         } catch (IllegalArgumentException | DateTimeParseException | ArithmeticException e) {
-            throw new InvalidInputException("Parameter \"%s\" is \"%s\", expected %s".formatted(name, value, expected), e);
+            throw new InvalidInputException(
+                    "Parameter \"%s\" is \"%s\", expected %s".formatted(name, value, expected), e);
         }
     }
 
     public <T extends Enum<T>> @Nullable T parseEnumParameter(String name, Class<T> type) {
         return parseParameter(
-                name, "one of " + Arrays.toString(type.getEnumConstants()), text -> Enum.valueOf(type, text.toUpperCase(Locale.ROOT)));
+                name,
+                "one of " + Arrays.toString(type.getEnumConstants()),
+                text -> Enum.valueOf(type, text.toUpperCase(Locale.ROOT)));
     }
 
     /** Binds the JSON body, with the path and query parameters as further fields, to {@code type}. */

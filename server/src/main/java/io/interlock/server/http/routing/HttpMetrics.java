@@ -1,13 +1,13 @@
 package io.interlock.server.http.routing;
 
 import io.interlock.core.api.Decision;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import io.interlock.core.rules.Reason;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The latency of each route, and the outcomes of the decisions that this replica returned. */
 final class HttpMetrics {
@@ -31,9 +31,12 @@ final class HttpMetrics {
                 .withTags("method", route.method().name(), "route", route.path(), "status", Integer.toString(status))
                 .record(Duration.ofNanos(durationNs));
         if (reply instanceof Decision decision && !decision.replayed()) {
-            registry.counter("interlock.decisions", "outcome", decision.outcome().name()).increment();
+            registry.counter(
+                            "interlock.decisions", "outcome", decision.outcome().name())
+                    .increment();
             for (Reason reason : decision.reasons()) {
-                registry.counter("interlock.refusals", "reason", reason.code().name()).increment();
+                registry.counter("interlock.refusals", "reason", reason.code().name())
+                        .increment();
             }
         }
     }

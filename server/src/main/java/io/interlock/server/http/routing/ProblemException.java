@@ -1,13 +1,13 @@
 package io.interlock.server.http.routing;
 
-import io.interlock.replica.ServiceException;
-import java.util.concurrent.CompletionException;
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.RejectedException;
+import io.interlock.protocol.http.Problem;
+import io.interlock.replica.ServiceException;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.interlock.protocol.http.Problem;
-import io.interlock.core.api.RejectedException;
-import io.netty.handler.codec.http.HttpResponseStatus;
 
 /** An error of the HTTP layer, and the translation of every other error to a problem document. */
 public final class ProblemException extends RuntimeException {

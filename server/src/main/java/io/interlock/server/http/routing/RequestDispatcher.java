@@ -1,32 +1,33 @@
 package io.interlock.server.http.routing;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.Role;
+import io.interlock.core.api.User;
+import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.ApiHeaders;
-import io.vertx.core.buffer.Buffer;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
+import io.interlock.protocol.http.Problem;
+import io.interlock.server.http.routing.Route.Access;
+import io.interlock.server.http.routing.Router.Match;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Context;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import io.interlock.core.InvalidInputException;
-import io.interlock.protocol.codec.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.interlock.protocol.http.Problem;
-import io.interlock.core.api.Role;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import io.interlock.core.api.User;
-import io.vertx.core.Vertx;
-import static java.util.Objects.requireNonNullElse;
-import io.interlock.server.http.routing.Route.Access;
-import io.interlock.server.http.routing.Router.Match;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.vertx.core.Handler;
+import java.util.stream.Collectors;
 
 /**
  * Takes a request through routing, authentication, its body and its handler to the response. For a known token,
@@ -61,7 +62,8 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         try {
             String path = requireNonNullElse(request.path(), "");
             if (path.startsWith("/v1/")) {
-                // A console calls other replicas. Browsers never add a bearer token by themselves, so any origin is safe.
+                // A console calls other replicas. Browsers never add a bearer token by themselves, so any origin is
+                // safe.
                 response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
             }
             routeRequest(request, path);
@@ -72,7 +74,8 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
 
     /** Answers a request that is not valid HTTP, or whose request line or header is too long. */
     public static void rejectInvalidRequest(HttpServerRequest request) {
-        sendProblem(request.response(), new ProblemException(400, "The request line or header is malformed or too long"));
+        sendProblem(
+                request.response(), new ProblemException(400, "The request line or header is malformed or too long"));
         request.connection().close();
     }
 
@@ -87,7 +90,8 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                 return;
             }
         }
-        String methods = matches.stream().map(match -> match.route().method().name()).collect(Collectors.joining(", "));
+        String methods =
+                matches.stream().map(match -> match.route().method().name()).collect(Collectors.joining(", "));
         request.response().putHeader(HttpHeaders.ALLOW, methods);
         if (!request.method().equals(HttpMethod.OPTIONS)) {
             throw new ProblemException(405, "The methods of " + path + " are " + methods);
@@ -120,7 +124,9 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                                 discardBody(request);
                                 sendProblem(response, error);
                             } else if (!response.headWritten() && !response.closed()) {
-                                sendContent(response, reply instanceof Content content ? content : Content.encodeJson(reply));
+                                sendContent(
+                                        response,
+                                        reply instanceof Content content ? content : Content.encodeJson(reply));
                             }
                             metrics.recordResponse(route, response.getStatusCode(), System.nanoTime() - startNs, reply);
                         },
@@ -135,12 +141,14 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             throw new ProblemException(401, "The header \"Authorization: Bearer TOKEN\" is required");
         }
-        return authenticator.apply(header.substring(BEARER_PREFIX.length()).strip()).thenApply(user -> {
-            if (route.access() == Access.ADMINISTRATOR && !user.hasRole(Role.ADMINISTRATOR)) {
-                throw new ProblemException(403, "User '" + user.name() + "' lacks the role ADMINISTRATOR");
-            }
-            return Optional.of(user);
-        });
+        return authenticator
+                .apply(header.substring(BEARER_PREFIX.length()).strip())
+                .thenApply(user -> {
+                    if (route.access() == Access.ADMINISTRATOR && !user.hasRole(Role.ADMINISTRATOR)) {
+                        throw new ProblemException(403, "User '" + user.name() + "' lacks the role ADMINISTRATOR");
+                    }
+                    return Optional.of(user);
+                });
     }
 
     /** Rejects unknown and repeated query parameters, so that a mistyped filter is never ignored. */
@@ -153,8 +161,8 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         try {
             for (Map.Entry<String, String> entry : request.params(true)) {
                 if (!expected.contains(entry.getKey()) || parameters.put(entry.getKey(), entry.getValue()) != null) {
-                    throw new InvalidInputException(
-                            "Query parameter \"%s\" is unknown or repeated; expected %s".formatted(entry.getKey(), expected));
+                    throw new InvalidInputException("Query parameter \"%s\" is unknown or repeated; expected %s"
+                            .formatted(entry.getKey(), expected));
                 }
             }
         } catch (IllegalArgumentException e) {
@@ -195,7 +203,9 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         if (problem.status() == 401) {
             response.putHeader("www-authenticate", "Bearer");
         }
-        sendContent(response.setStatusCode(problem.status()), new Content(Problem.MEDIA_TYPE, Buffer.buffer(Json.write(problem))));
+        sendContent(
+                response.setStatusCode(problem.status()),
+                new Content(Problem.MEDIA_TYPE, Buffer.buffer(Json.write(problem))));
     }
 
     private static void sendContent(HttpServerResponse response, Content content) {

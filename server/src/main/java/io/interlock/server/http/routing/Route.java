@@ -1,13 +1,13 @@
 package io.interlock.server.http.routing;
 
 import io.interlock.protocol.http.ApiHeaders;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import io.vertx.core.http.HttpMethod;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +99,8 @@ public record Route(
         }
 
         private Route buildRoute(Body responseBody, Function<Exchange, CompletableFuture<?>> handler) {
-            return new Route(method, path, summary, access, queryParameters, requestBody, maxBodyBytes, responseBody, handler);
+            return new Route(
+                    method, path, summary, access, queryParameters, requestBody, maxBodyBytes, responseBody, handler);
         }
     }
 }

@@ -1,12 +1,13 @@
 package io.interlock.server.http.routing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.interlock.core.InvalidInputException;
+import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
-import io.interlock.core.InvalidInputException;
 import java.util.List;
 import java.util.Map;
-import java.net.URLDecoder;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Matches paths to routes. Segments are decoded after splitting and never normalized, because ids are arbitrary text. */
 final class Router {
@@ -17,7 +18,9 @@ final class Router {
     private final List<Template> templates;
 
     Router(List<Route> routes) {
-        templates = routes.stream().map(route -> new Template(route, route.path().split("/", -1))).toList();
+        templates = routes.stream()
+                .map(route -> new Template(route, route.path().split("/", -1)))
+                .toList();
     }
 
     /** Returns the routes of {@code rawPath}, one for each method. */
@@ -37,7 +40,9 @@ final class Router {
             return false;
         }
         for (int index = 0; index < template.length; index++) {
-            if (template[index].startsWith("{") ? segments[index].isEmpty() : !template[index].equals(segments[index])) {
+            if (template[index].startsWith("{")
+                    ? segments[index].isEmpty()
+                    : !template[index].equals(segments[index])) {
                 return false;
             }
         }
@@ -48,7 +53,8 @@ final class Router {
         Map<String, String> parameters = new HashMap<>();
         for (int index = 0; index < template.length; index++) {
             if (template[index].startsWith("{")) {
-                parameters.put(template[index].substring(1, template[index].length() - 1), decodeSegment(segments[index]));
+                parameters.put(
+                        template[index].substring(1, template[index].length() - 1), decodeSegment(segments[index]));
             }
         }
         return parameters;

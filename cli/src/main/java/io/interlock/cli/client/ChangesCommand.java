@@ -1,0 +1,43 @@
+package io.interlock.cli.client;
+
+import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Tokens;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** Reviews the proposals of other administrators. */
+@AutoService(Subcommand.class)
+@Command(name = "changes", description = "List, approve or reject the changes that await a second administrator.")
+public final class ChangesCommand extends ClientCommand {
+    @Override
+    public Integer call() {
+        return printTable(
+                session -> session.getAdministration().listProposedChanges(),
+                new Table<AdminChange>()
+                        .addColumn("CHANGE", AdminChange::id)
+                        .addColumn("PROPOSED BY", AdminChange::proposedBy)
+                        .addColumn("JUSTIFICATION", AdminChange::justification)
+                        .addColumn("ACTION", AdminChange::action));
+    }
+
+    @Command(name = "approve", description = "Approve and apply another administrator's proposal.")
+    int approveChange(@Parameters(paramLabel = "CHANGE") String changeId) {
+        return runWithSession(session -> {
+            String share = SecretReply.generateSecret();
+            AdminChange change = session.getAdministration()
+                    .approveChange(changeId, Tokens.hashToken(share))
+                    .join();
+            return change.action() instanceof AdminAction.IssueToken
+                    ? printResult(new SecretReply(change, share), SecretReply::formatLines, true)
+                    : printResult(change, TextFormats::formatChange, true);
+        });
+    }
+
+    @Command(name = "reject", description = "Reject or withdraw a proposal.")
+    int rejectChange(@Parameters(paramLabel = "CHANGE") String changeId) {
+        return printReply(session -> session.getAdministration().rejectChange(changeId), TextFormats::formatChange);
+    }
+}

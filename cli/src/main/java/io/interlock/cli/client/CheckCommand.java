@@ -1,0 +1,52 @@
+package io.interlock.cli.client;
+
+import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.WhatIfRequest;
+import io.interlock.core.api.WhatIfResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Previews a command. */
+@AutoService(Subcommand.class)
+@Command(name = "check", description = "Check a command and show its effect, without reserving or logging anything.")
+public final class CheckCommand extends ClientCommand {
+    private static final int MAX_PRINTED_CHANGES = 20;
+
+    @Mixin
+    private DeviceAction command;
+
+    @Override
+    public Integer call() {
+        WhatIfRequest request =
+                new WhatIfRequest(command.device, command.action, command.synchronize, command.overrideId, false);
+        return runWithSession(session -> {
+            WhatIfResult result = session.previewCommand(request).join();
+            return printResult(result, this::formatResult, result.outcome() != Outcome.REFUSED);
+        });
+    }
+
+    private Stream<String> formatResult(WhatIfResult result) {
+        String headline = "Would be %s: %s %s (version %d)"
+                .formatted(result.outcome(), command.action, command.device, result.networkVersion());
+        List<String> effects = new ArrayList<>();
+        result.colorChanges().stream()
+                .limit(MAX_PRINTED_CHANGES)
+                .forEach(change -> effects.add("  %s: %s -> %s"
+                        .formatted(
+                                change.name(),
+                                TextFormats.formatColor(change.before()),
+                                TextFormats.formatColor(change.after()))));
+        if (result.colorChanges().size() > MAX_PRINTED_CHANGES) {
+            effects.add("  and %d more sections".formatted(result.colorChanges().size() - MAX_PRINTED_CHANGES));
+        }
+        if (!result.loadsLost().isEmpty()) {
+            effects.add("  Loads lost: " + String.join(", ", result.loadsLost()));
+        }
+        return Stream.concat(TextFormats.formatVerdict(headline, result.reasons(), result.notes()), effects.stream());
+    }
+}

@@ -1,0 +1,46 @@
+package io.interlock.cli.client;
+
+import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
+import io.interlock.client.ServiceStatus;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** Manages the membership of the cluster. */
+@AutoService(Subcommand.class)
+@Command(name = "cluster", description = "List, add or remove replicas, or transfer the leadership.")
+public final class ClusterCommand extends ClientCommand {
+    @Override
+    public Integer call() {
+        return printTable(
+                session -> session.getStatus().thenApply(ServiceStatus::members),
+                new Table<ServiceStatus.Member>()
+                        .addColumn("REPLICA", ServiceStatus.Member::replicaId)
+                        .addColumn("ADDRESS", ServiceStatus.Member::address)
+                        .addColumn("VOTER", ServiceStatus.Member::isVoter));
+    }
+
+    @Command(name = "add", description = "Add a replica, or change its address. It votes once it has caught up.")
+    int addMember(
+            @Parameters(paramLabel = "REPLICA") String replicaId,
+            @Parameters(paramLabel = "HOST:PORT") String address) {
+        return printReply(
+                session -> session.getAdministration().addMember(replicaId, address),
+                status -> Stream.of("Added " + replicaId));
+    }
+
+    @Command(name = "remove", description = "Remove a replica other than the leader.")
+    int removeMember(@Parameters(paramLabel = "REPLICA") String replicaId) {
+        return printReply(
+                session -> session.getAdministration().removeMember(replicaId),
+                status -> Stream.of("Removed " + replicaId));
+    }
+
+    @Command(name = "transfer-leadership", description = "Make another replica the leader, as before a restart.")
+    int transferLeadership() {
+        return printReply(
+                session -> session.getAdministration().transferLeadership(),
+                status -> Stream.of("Transferred the leadership"));
+    }
+}

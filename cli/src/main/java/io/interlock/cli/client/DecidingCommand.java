@@ -1,0 +1,44 @@
+package io.interlock.cli.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.client.Session;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import picocli.CommandLine.Option;
+
+/** The base of the commands that yield a logged decision. */
+abstract class DecidingCommand extends ClientCommand {
+    @Option(names = "--request-id", paramLabel = "ID", description = "The idempotency key. Default: a new one.")
+    String requestId = UUID.randomUUID().toString();
+
+    @Option(names = "--wait", description = "After a dispatch, wait for the result from the field.")
+    private boolean waitForField;
+
+    final int printDecision(Function<Session, CompletableFuture<Decision>> request) {
+        int exitCode = runWithSession(session -> {
+            Decision decision = request.apply(session).join();
+            int decisionCode =
+                    printResult(decision, TextFormats::formatDecision, decision.outcome() != Outcome.REFUSED);
+            if (!waitForField || decision.outcome() != Outcome.DISPATCHED) {
+                return decisionCode;
+            }
+            Permit permit = session.awaitFieldResult(requireNonNull(decision.permitId()))
+                    .join();
+            return printResult(
+                    permit,
+                    result -> TextFormats.PERMITS.formatRows(List.of(result)),
+                    permit.state() == PermitState.COMPLETED);
+        });
+        if (exitCode == EXIT_UNAVAILABLE) {
+            printDiagnostic("To learn the outcome without a second effect, repeat with --request-id " + requestId);
+        }
+        return exitCode;
+    }
+}

@@ -1,0 +1,112 @@
+package io.interlock.cli.client;
+
+import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
+import io.interlock.client.Session;
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.schedule.Schedule;
+import io.interlock.core.schedule.ScheduleReport;
+import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.protocol.codec.FileAccess;
+import io.interlock.protocol.codec.ScheduleFiles;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+
+/** Checks and runs switching schedules. */
+@AutoService(Subcommand.class)
+@Command(
+        name = "schedule",
+        description = "Check or run a switching schedule: CSV, JSON, or the output of 'plan --json'.")
+public final class ScheduleCommand extends ClientCommand {
+    /** {@code permit} is the result from the field, or null if the step was refused. */
+    private record ExecutedStep(
+            int number, Decision decision, @Nullable Permit permit) {}
+
+    @Option(
+            names = "--from-step",
+            paramLabel = "N",
+            scope = ScopeType.INHERIT,
+            description = "Skip the steps before this one, to continue after a stop.")
+    private int firstStep = 1;
+
+    @Command(name = "check", description = "Check the steps cumulatively, and report the first unsafe one.")
+    int checkSchedule(@Parameters(paramLabel = "FILE") Path file) {
+        Schedule schedule = readSchedule(file);
+        return runWithSession(
+                session -> printReport(session.checkSchedule(schedule).join()));
+    }
+
+    @Command(
+            name = "run",
+            description = "Check the schedule, then dispatch each step after the previous one has completed.")
+    int runSchedule(@Parameters(paramLabel = "FILE") Path file) {
+        Schedule schedule = readSchedule(file);
+        return runWithSession(session -> {
+            ScheduleReport report = session.checkSchedule(schedule).join();
+            int exitCode = report.safe() ? ExitCode.OK : printReport(report);
+            for (int index = 0;
+                    exitCode == ExitCode.OK && index < schedule.steps().size();
+                    index++) {
+                exitCode = runStep(session, firstStep + index, schedule.steps().get(index));
+            }
+            return exitCode;
+        });
+    }
+
+    private int runStep(Session session, int number, ScheduleStep step) {
+        Decision decision = session.submitCommand(new Request.Command(
+                        UUID.randomUUID().toString(), step.device(), step.action(), step.synchronize(), null, true))
+                .join();
+        if (decision.permit() == null) {
+            return printResult(
+                    new ExecutedStep(number, decision, null),
+                    result -> Stream.concat(
+                            Stream.of("Stopped at step " + number + "."), TextFormats.formatDecision(decision)),
+                    false);
+        }
+        Permit permit = session.awaitFieldResult(decision.permit().id()).join();
+        String line = "%d. %s %s: %s".formatted(number, step.action(), step.device(), permit.state());
+        return printResult(
+                new ExecutedStep(number, decision, permit),
+                result -> Stream.of(line),
+                permit.state() == PermitState.COMPLETED);
+    }
+
+    private int printReport(ScheduleReport report) {
+        Stream<String> stepLines = report.steps().stream()
+                .flatMap(result -> TextFormats.formatVerdict(
+                        "%d. %s %s: %s"
+                                .formatted(
+                                        firstStep - 1 + result.number(),
+                                        result.step().action(),
+                                        result.step().device(),
+                                        result.outcome()),
+                        result.reasons(),
+                        List.of()));
+        String conclusion = "The schedule is %s at version %d."
+                .formatted(report.safe() ? "safe" : "UNSAFE", report.networkVersion());
+        return printResult(report, ignored -> Stream.concat(stepLines, Stream.of(conclusion)), report.safe());
+    }
+
+    private Schedule readSchedule(Path file) {
+        List<ScheduleStep> steps = ScheduleFiles.parseSchedule(FileAccess.readBytes(file, ScheduleFiles.MAX_BYTES))
+                .steps();
+        if (firstStep < 1 || firstStep > steps.size()) {
+            throw new InvalidInputException(
+                    "%s has %d steps, so it has no step %d".formatted(file, steps.size(), firstStep));
+        }
+        return new Schedule(steps.subList(firstStep - 1, steps.size()));
+    }
+}

@@ -1,0 +1,59 @@
+package io.interlock.cli.client;
+
+import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
+import io.interlock.client.Session;
+import io.interlock.core.api.StationLink;
+import io.interlock.protocol.http.StationColoring;
+import io.interlock.protocol.http.StationSummary;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** Shows the grid overview and the state of one station. */
+@AutoService(Subcommand.class)
+@Command(name = "stations", description = "List the stations, show one, or list the ages of their links.")
+public final class StationsCommand extends ClientCommand {
+    @Override
+    public Integer call() {
+        Table<StationSummary> table = new Table<StationSummary>()
+                .addColumn("STATION", StationSummary::id)
+                .addColumn("NAME", StationSummary::name)
+                .addColumn("LINK", StationSummary::link)
+                .addColumn("ISLANDS", StationSummary::islands)
+                .addColumn("UNKNOWN POINTS", StationSummary::unknownPointCount)
+                .addColumn("UNSUPPLIED LOADS", StationSummary::unsuppliedLoadCount);
+        return printReply(Session::getOverview, overview -> table.formatRows(overview.stations()));
+    }
+
+    @Command(name = "show", description = "Show the readings and colors of a station.")
+    int showStation(@Parameters(paramLabel = "STATION") String station) {
+        return printReply(session -> session.getStationColoring(station), StationsCommand::formatStation);
+    }
+
+    @Command(name = "links", description = "List the age and gateways of each link.")
+    int listLinks() {
+        return printTable(
+                Session::listLinks,
+                new Table<StationLink>()
+                        .addColumn("STATION", StationLink::station)
+                        .addColumn("STATUS", StationLink::status)
+                        .addColumn("AGE (MS)", StationLink::ageMs)
+                        .addColumn("GATEWAYS", StationLink::gateways));
+    }
+
+    private static Stream<String> formatStation(StationColoring station) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Station %s is %s at version %d"
+                .formatted(station.station(), station.link().status(), station.networkVersion()));
+        lines.add("Readings:");
+        station.readings().forEach((point, reading) -> lines.add("  %-18s %s".formatted(reading, point)));
+        lines.add("Sections:");
+        station.sections()
+                .forEach(
+                        (section, color) -> lines.add("  %-18s %s".formatted(TextFormats.formatColor(color), section)));
+        return lines.stream();
+    }
+}

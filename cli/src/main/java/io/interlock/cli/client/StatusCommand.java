@@ -1,0 +1,77 @@
+package io.interlock.cli.client;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
+import io.interlock.client.ClientSettings;
+import io.interlock.client.InterlockClient;
+import io.interlock.client.ServiceStatus;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+
+/** Asks each replica for its own status. */
+@AutoService(Subcommand.class)
+@Command(name = "status", description = "Show the status of each replica. Exits with 1 unless all are ready.")
+public final class StatusCommand extends ClientCommand {
+    private static final long MAX_TIMEOUT_MS = 3000;
+
+    /** Has either a {@code status} or an {@code error}. */
+    private record ReplicaReport(
+            String url,
+            @Nullable ServiceStatus status,
+            @Nullable String error) {
+        @Nullable
+        Object getField(Function<ServiceStatus, Object> getter) {
+            return status == null ? null : getter.apply(status);
+        }
+
+        boolean isReady() {
+            return status != null && status.ready();
+        }
+    }
+
+    private static final Table<ReplicaReport> REPLICAS = new Table<ReplicaReport>()
+            .addColumn("REPLICA", report -> report.getField(ServiceStatus::id))
+            .addColumn("URL", ReplicaReport::url)
+            .addColumn("ROLE", report -> report.getField(ServiceStatus::role))
+            .addColumn("READY", ReplicaReport::isReady)
+            .addColumn("VERSION", report -> report.getField(ServiceStatus::networkVersion))
+            .addColumn(
+                    "FRESH STATIONS",
+                    report -> report.getField(status -> status.freshStationCount() + "/" + status.stationCount()))
+            .addColumn("PERMITS", report -> report.getField(ServiceStatus::outstandingPermitCount))
+            .addColumn(
+                    "DETAIL",
+                    report -> report.status() == null
+                            ? report.error()
+                            : report.status().detail());
+
+    @Override
+    public Integer call() {
+        return runWithSession(session -> {
+            // A bad token or an unreachable cluster ends the command here, with its own exit code.
+            session.getStatus().join();
+            List<ReplicaReport> reports = connection.getSettings().urls().stream()
+                    .map(this::queryReplica)
+                    .toList();
+            return printResult(reports, REPLICAS::formatRows, reports.stream().allMatch(ReplicaReport::isReady));
+        });
+    }
+
+    private ReplicaReport queryReplica(String url) {
+        ClientSettings all = connection.getSettings();
+        ClientSettings single = ClientSettings.of(List.of(url), all.caCertificate())
+                .withTimeoutMs(Math.min(all.timeoutMs(), MAX_TIMEOUT_MS));
+        try (InterlockClient client = InterlockClient.connect(single)) {
+            return new ReplicaReport(
+                    url, client.openSession(connection.getToken()).getStatus().join(), null);
+        } catch (CompletionException e) {
+            return new ReplicaReport(
+                    url, null, requireNonNullElse(e.getCause(), e).getMessage());
+        }
+    }
+}
