@@ -58,12 +58,7 @@ public final class ClusterInitializer {
         List<String> urls =
                 deployment.replicas().stream().map(deployment::getUrl).toList();
         HttpSettings http = deployment.https()
-                ? new HttpSettings(
-                        replica.getHttpAddress(),
-                        tls.certificate().toString(),
-                        tls.privateKey().toString(),
-                        urls,
-                        null)
+                ? new HttpSettings(replica.getHttpAddress(), tls.certificate(), tls.privateKey(), urls, null)
                 : HttpSettings.createPlain(replica.getHttpAddress(), urls);
         ReplicaConfiguration configuration = new ReplicaConfiguration(
                 replica.id(),

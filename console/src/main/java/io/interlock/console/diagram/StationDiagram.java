@@ -6,6 +6,7 @@ import java.util.List;
 public record StationDiagram(
         String station,
         String name,
+        String modelHash,
         int width,
         int height,
         List<Wire> wires,

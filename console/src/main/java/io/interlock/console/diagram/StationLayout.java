@@ -17,7 +17,7 @@ public final class StationLayout {
 
     private StationLayout() {}
 
-    public static StationDiagram drawStation(GridModel model, int station) {
+    public static StationDiagram drawStation(GridModel model, String modelHash, int station) {
         String id = model.getStations().getId(station);
         int nodeCount = model.getStationNodes(station).size();
         if (nodeCount > MAX_NODE_COUNT) {
@@ -40,6 +40,7 @@ public final class StationLayout {
         return new StationDiagram(
                 id,
                 model.getStations().getName(station),
+                modelHash,
                 page.getWidth(),
                 page.getHeight(),
                 page.wires,

@@ -82,12 +82,13 @@ final class GridRoutes {
 
     private CompletableFuture<Content> drawStation(Exchange exchange) {
         String station = exchange.getParameter("station");
-        return context.readModel(model -> StationLayout.drawStation(model, GridView.requireStation(model, station)));
+        return context.readModel(
+                (model, hash) -> StationLayout.drawStation(model, hash, GridView.requireStation(model, station)));
     }
 
     private CompletableFuture<Content> searchModel(Exchange exchange) {
         String text = exchange.getParameter("text");
-        return context.readModel(model -> ModelSearch.findElements(model, text));
+        return context.readModel((model, hash) -> ModelSearch.findElements(model, text));
     }
 
     private CompletableFuture<Content> checkSchedule(Exchange exchange) {

@@ -10,8 +10,10 @@ import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** What the routes share: the replica, worker threads for parsing and encoding, and the ways to read and write state. */
@@ -37,8 +39,12 @@ record RouteContext(ReplicaService service, Executor workers, Downloads download
         return service.queryStateCopy(Consistency.LINEARIZABLE, query.andThen(Content::encodeJson));
     }
 
-    CompletableFuture<Content> readModel(Function<GridModel, ?> query) {
-        return service.queryState(Consistency.LINEARIZABLE, InterlockState::getModel)
-                .thenApplyAsync(query.andThen(Content::encodeJson), workers);
+    /** Runs {@code query} on a worker, with the active model and its hash. */
+    CompletableFuture<Content> readModel(BiFunction<GridModel, String, ?> query) {
+        return service.queryState(
+                        Consistency.LINEARIZABLE,
+                        state -> Map.entry(
+                                state.getModel(), state.getEncodedModel().hash()))
+                .thenApplyAsync(active -> Content.encodeJson(query.apply(active.getKey(), active.getValue())), workers);
     }
 }

@@ -1,0 +1,86 @@
+// Renders a station's geometry once, and then only changes attributes as its state changes.
+
+import { createSvgElement } from "./dom.js";
+import { getElementType, isPoint, isTagOn } from "./equipment.js";
+import { createSymbol } from "./symbols.js";
+import { attachViewport } from "./viewport.js";
+
+function createWire(wire, className) {
+  const { x1, y1, x2, y2 } = wire;
+  return createSvgElement("line", { class: className, x1, y1, x2, y2, "data-section": wire.section });
+}
+
+function setColor(element, color) {
+  element.dataset.color = color?.color ?? "";
+  element.dataset.certainty = color?.certainty ?? "";
+}
+
+/** Returns the sections that join two of `items`: the conductors of a path. */
+function findSharedSections(items) {
+  const sections = items.flatMap((item) => [...new Set([item.section, item.farSection])]);
+  return new Set(sections.filter((section, index) => sections.indexOf(section) !== index));
+}
+
+/** Calls `onSelect` with the clicked equipment, which also has the `section` that it is attached to. */
+export function createDiagram(geometry, onSelect) {
+  const halos = geometry.wires.map((wire) => createWire(wire, "halo"));
+  const wireItems = geometry.wires.map((wire) => ({
+    ...wire,
+    equipment: { kind: wire.busbar ? "BUSBAR" : "NODE", id: wire.node, name: wire.name },
+    element: createWire(wire, wire.busbar ? "wire busbar" : "wire"),
+  }));
+  const symbolItems = geometry.symbols.map((symbol) => ({ ...symbol, element: createSymbol(symbol) }));
+  const items = [...wireItems, ...symbolItems.filter((item) => item.equipment.kind !== "JUNCTION")];
+  const selectItem = (item) => onSelect({ ...item.equipment, section: item.section });
+  for (const item of items) {
+    item.element.addEventListener("click", () => selectItem(item));
+    item.element.addEventListener("keydown", (event) => event.key === "Enter" && selectItem(item));
+  }
+  const liveLayer = createSvgElement("g", {}, [...wireItems, ...symbolItems].map((item) => item.element));
+  const element = createSvgElement("svg", { class: "diagram", "data-station": geometry.station },
+    createSvgElement("g", { class: "halos" }, halos),
+    liveLayer,
+    geometry.labels.map(({ text, x, y, style }) => createSvgElement("text", { x, y, "data-style": style }, text)));
+
+  function showState(state) {
+    for (const part of liveLayer.querySelectorAll("[data-section]")) {
+      setColor(part, state.sections[part.dataset.section]);
+    }
+    for (const { equipment, element: part } of items) {
+      part.classList.toggle("tagged", state.tags.some((tag) => isTagOn(tag, equipment)));
+      if (isPoint(equipment)) {
+        part.dataset.reading = state.readings[equipment.id];
+        part.classList.toggle("reserved", state.permits.some((permit) => permit.device === equipment.id));
+        part.classList.toggle("out-of-service", state.sensorsOutOfService.includes(equipment.id));
+      }
+    }
+  }
+
+  /** A preview is a halo behind the wires, so that the wires themselves always have their current color. */
+  function showSelection({ equipment: selected, reasons, colorChanges }) {
+    const path = reasons.flatMap((reason) => reason.path);
+    const unknownIds = reasons.flatMap((reason) => reason.unknownDevices.map((unknown) => unknown.device));
+    const isSelected = ({ equipment }) => equipment.kind === selected?.kind && equipment.id === selected.id;
+    const isOnPath = ({ equipment }) => path.some((step) => step.id === equipment.id && step.type === getElementType(equipment));
+    for (const item of items) {
+      item.element.classList.toggle("selected", isSelected(item));
+      item.element.classList.toggle("on-path", isOnPath(item));
+      item.element.classList.toggle("unknown-cause", isPoint(item.equipment) && unknownIds.includes(item.equipment.id));
+    }
+    const pathSections = findSharedSections(symbolItems.filter((item) => isOnPath(item) || isSelected(item)));
+    const newColors = new Map(colorChanges.map((change) => [change.section, change.after]));
+    for (const halo of halos) {
+      halo.classList.toggle("on-path", pathSections.has(halo.dataset.section));
+      setColor(halo, newColors.get(halo.dataset.section));
+    }
+  }
+
+  function selectById(id) {
+    const item = items.findLast(({ equipment }) => equipment.id === id && isPoint(equipment)) ?? items.findLast(({ equipment }) => equipment.id === id);
+    if (item) {
+      selectItem(item);
+    }
+  }
+
+  return { element, showState, showSelection, selectById, ...attachViewport(element, geometry.width, geometry.height) };
+}

@@ -1,0 +1,98 @@
+// Builds DOM nodes. Strings always become text nodes, so a name that contains markup stays text.
+
+const NOTIFICATION_DURATION_MS = 10_000;
+
+function populateElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) {
+      element.addEventListener(name.slice(2), value);
+    } else if (isPresent(value)) {
+      element.setAttribute(name, value === true ? "" : value);
+    }
+  }
+  setChildren(element, children);
+  return element;
+}
+
+function isPresent(value) {
+  return value !== null && value !== undefined && value !== false;
+}
+
+/** Replaces the children of `element`. Nested arrays are flattened; null, undefined and false are skipped. */
+export function setChildren(element, ...children) {
+  element.replaceChildren(...children.flat(Infinity).filter(isPresent));
+}
+
+/**
+ * Like `setChildren`, but keeps each existing child that equals a new one, so that a periodic update loses neither a
+ * click nor the focus. A kept child keeps its listeners: its markup must identify whatever they act on.
+ */
+export function updateChildren(element, ...children) {
+  const oldChildren = new Map([...element.children].map((child) => [child.outerHTML, child]));
+  const newChildren = children.flat(Infinity).filter(isPresent).map((child) => {
+    const kept = oldChildren.get(child.outerHTML);
+    oldChildren.delete(child.outerHTML);
+    return kept ?? child;
+  });
+  for (const child of [...element.children].filter((oldChild) => !newChildren.includes(oldChild))) {
+    child.remove();
+  }
+  for (const [index, child] of newChildren.entries()) {
+    if (element.children[index] !== child) {
+      element.insertBefore(child, element.children[index] ?? null);
+    }
+  }
+}
+
+export function createElement(tag, attributes = {}, ...children) {
+  return populateElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes = {}, ...children) {
+  return populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+/** Returns a button that is disabled while `action` runs, and that reports its failure. */
+export function createButton(label, action, className = "") {
+  const button = createElement("button", { type: "button", class: className }, label);
+  button.addEventListener("click", async () => {
+    button.disabled = true;
+    try {
+      await action();
+    } catch (error) {
+      showError(error);
+    } finally {
+      button.disabled = false;
+    }
+  });
+  return button;
+}
+
+export function showNotification(text, className = "") {
+  document.querySelector(".notification")?.remove();
+  const element = createElement("div", { class: `notification ${className}`, role: "alert" }, text);
+  element.addEventListener("click", () => element.remove());
+  document.body.append(element);
+  setTimeout(() => element.remove(), NOTIFICATION_DURATION_MS);
+}
+
+export function showError(error) {
+  showNotification(error.message, "error");
+}
+
+/** Returns "in doubt" for "IN_DOUBT". */
+export function formatConstant(constant) {
+  return constant.toLowerCase().replaceAll("_", " ");
+}
+
+export function createBadge(constant) {
+  return createElement("span", { class: "badge", "data-value": constant }, formatConstant(constant));
+}
+
+export function formatStationUrl(station, selectedId) {
+  return `#station?${new URLSearchParams(selectedId ? { id: station, select: selectedId } : { id: station })}`;
+}
+
+export function createStationLink(label, station, selectedId) {
+  return createElement("a", { href: formatStationUrl(station, selectedId) }, label);
+}

@@ -1,0 +1,27 @@
+// Predicates on the equipment of a diagram.
+
+const SWITCH_KINDS = ["BREAKER", "LOAD_BREAK_SWITCH", "DISCONNECTOR", "EARTHING_SWITCH"];
+const TAG_FIELDS = { SWITCH: "device", LINE: "line", BUSBAR: "node", NODE: "node" };
+
+/** Returns the type under which `equipment` appears in the path of a reason. */
+export function getElementType(equipment) {
+  return SWITCH_KINDS.includes(equipment.kind) ? "SWITCH" : equipment.kind;
+}
+
+export function isSwitch(equipment) {
+  return getElementType(equipment) === "SWITCH";
+}
+
+/** Returns whether the station reports a reading for `equipment`. */
+export function isPoint(equipment) {
+  return isSwitch(equipment) || equipment.kind === "SENSOR";
+}
+
+/** Returns the field by which a tag names `equipment`, or undefined if it cannot be tagged. */
+export function getTagField(equipment) {
+  return TAG_FIELDS[getElementType(equipment)];
+}
+
+export function isTagOn(tag, equipment) {
+  return tag[getTagField(equipment)] === equipment.id;
+}

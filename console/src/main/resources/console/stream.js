@@ -1,0 +1,109 @@
+// Keeps one event stream open, and decides whether the displayed state is current.
+//
+// A heartbeat says how long after the request the state was confirmed. Adding that to the time at which the request was
+// sent gives a lower bound on this machine's clock, so a stream that is delayed on the way counts as old.
+
+import { getBaseUrl, sendRequest, signOut, switchReplica } from "./api.js";
+
+const MAX_STATE_AGE_MS = 1500;
+const CHECK_INTERVAL_MS = 100;
+const MIN_RECONNECT_INTERVAL_MS = 200;
+
+let subscriber = null;
+let connection = null;
+let lastHeartbeat = null;
+
+/** The monotonic clock stops while the machine sleeps and the wall clock can step back, so both are read. */
+function readClocks() {
+  return { monotonicMs: performance.now(), wallMs: Date.now() };
+}
+
+function getElapsedMs(start) {
+  return Math.max(performance.now() - start.monotonicMs, Date.now() - start.wallMs);
+}
+
+function getStateAgeMs() {
+  return lastHeartbeat ? getElapsedMs(lastHeartbeat.requestTime) - lastHeartbeat.elapsedMs : Infinity;
+}
+
+/** Returns an upper bound on the cluster's log time, or NaN before the first heartbeat. */
+export function estimateLogTimeMs() {
+  return lastHeartbeat ? lastHeartbeat.logTimeMs + getStateAgeMs() : Number.NaN;
+}
+
+/**
+ * Replaces the subscription. `onEvent(type, data)` also gets a "connected" event after each reconnection, and
+ * `onFreshness(state)` is called periodically with "connecting", "current" or "stale".
+ */
+export function subscribeToEvents(query, onEvent, onFreshness) {
+  subscriber = { query, onEvent, onFreshness, startTime: readClocks() };
+  lastHeartbeat = null;
+  openConnection();
+  checkFreshness();
+}
+
+function openConnection() {
+  connection?.controller.abort();
+  const opened = { baseUrl: getBaseUrl(), controller: new AbortController(), requestTime: readClocks(), hasEnded: false };
+  connection = opened;
+  const markEnded = () => {
+    opened.hasEnded = true;
+  };
+  readEvents(opened).then(markEnded, markEnded);
+}
+
+async function readEvents(opened) {
+  const url = `${opened.baseUrl}/v1/events?${new URLSearchParams(subscriber.query)}`;
+  const response = await sendRequest(url, { signal: opened.controller.signal });
+  if (response.status === 401) {
+    signOut();
+  }
+  if (!response.ok || opened !== connection) {
+    return;
+  }
+  subscriber.onEvent("connected", {});
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let incompleteBlock = "";
+  for (let chunk = await reader.read(); !chunk.done && opened === connection; chunk = await reader.read()) {
+    const blocks = (incompleteBlock + chunk.value).split("\n\n");
+    incompleteBlock = blocks.pop();
+    for (const block of blocks) {
+      dispatchBlock(block.split("\n"), opened);
+    }
+  }
+}
+
+function dispatchBlock(lines, opened) {
+  const findField = (name) => lines.find((line) => line.startsWith(`${name}: `))?.slice(name.length + 2);
+  const type = findField("event");
+  if (!type) {
+    return;
+  }
+  const data = JSON.parse(findField("data"));
+  subscriber.onEvent(type, data);
+  if (type === "heartbeat") {
+    lastHeartbeat = { ...data, requestTime: opened.requestTime };
+    checkFreshness();
+  }
+}
+
+function checkFreshness() {
+  if (!subscriber) {
+    return;
+  }
+  const isCurrent = getStateAgeMs() <= MAX_STATE_AGE_MS;
+  if (isCurrent) {
+    subscriber.onFreshness("current");
+  } else {
+    subscriber.onFreshness(getElapsedMs(subscriber.startTime) <= MAX_STATE_AGE_MS ? "connecting" : "stale");
+  }
+  const connectionAgeMs = getElapsedMs(connection.requestTime);
+  if (connection.hasEnded ? connectionAgeMs > MIN_RECONNECT_INTERVAL_MS : !isCurrent && connectionAgeMs > MAX_STATE_AGE_MS) {
+    switchReplica(connection.baseUrl);
+    openConnection();
+  }
+}
+
+setInterval(checkFreshness, CHECK_INTERVAL_MS);
+// Timers are throttled in a hidden tab.
+document.addEventListener("visibilitychange", checkFreshness);
