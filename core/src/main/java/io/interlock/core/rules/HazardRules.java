@@ -102,13 +102,12 @@ final class HazardRules {
     }
 
     Condition putsUnderLoad(int disconnector) {
-        Frame withoutBreakers = before.withView(View.WITHOUT_BREAKERS)
-                .withPosition(disconnector, true)
-                .withPosition(movement.device(), true);
+        Frame withoutBreakers = before.withView(View.WITHOUT_BREAKERS).withPosition(disconnector, true);
         return allOf(
                 isInTravel(disconnector)
                         ? Condition.of(true)
-                        : withoutBreakers.connects(movement.node1(), model.getNode1(disconnector)),
+                        : movement.matchEitherSide(
+                                (near, far) -> withoutBreakers.connects(near, model.getNode1(disconnector))),
                 not(new DisconnectorDuty(model, disconnector, before, null).switchesLoad()),
                 new DisconnectorDuty(model, disconnector, before, movement).switchesLoad());
     }

@@ -8,10 +8,13 @@ import static io.interlock.core.topology.Features.LOAD;
 import static io.interlock.core.topology.Features.REPORTED_EARTH;
 import static io.interlock.core.topology.Features.SOURCE;
 
+import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.rules.condition.Movement;
+import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.View;
+import io.interlock.core.topology.search.NodeSearch;
 import io.interlock.core.topology.search.Region;
 import io.interlock.core.topology.search.WhatIf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -66,12 +69,28 @@ final class Influence {
         // An anchor's load does not dominate here: it may be the boundary load that an earthing permit ignores.
         addRegion(View.ISOLATION, region -> isDominatedByAnchor(region) && hasInAnchorIf(region, LOAD, SOURCE));
         if (movement.isConnecting()) {
-            addRegion(
-                    View.WITHOUT_BREAKERS,
-                    region -> (region.getFeatures() & REPORTED_EARTH) == 0 && !region.hasUnknownSwitch());
+            addSwitchesUpToBreakers();
         }
         if (includeEarthColor) {
             addRegion(View.WITHOUT_TRANSFORMERS, region -> hasInAnchorIf(region, EARTH, EARTH));
+        }
+    }
+
+    /** Two rules look for a reported earth or an unknown disconnector that no breaker separates from a terminal. */
+    private void addSwitchesUpToBreakers() {
+        Region zone = Region.explore(whatIf.getGraph(View.WITHOUT_BREAKERS), movement.getTerminals(), region -> false);
+        if ((zone.getFeatures() & REPORTED_EARTH) == 0 && !zone.hasUnknownSwitch()) {
+            return;
+        }
+        Adjacency adjacency = whatIf.getModel().getAdjacency();
+        NodeSearch search =
+                NodeSearch.inView(whatIf, View.WITHOUT_BREAKERS, Overlay.ALL_ACTIVE, movement.getTerminals());
+        for (int node : search.listNodes().toIntArray()) {
+            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                if (adjacency.getKind(edge).isSwitch()) {
+                    points.add(adjacency.getElement(edge));
+                }
+            }
         }
     }
 
@@ -90,21 +109,22 @@ final class Influence {
 
     /** Returns whether no feature of the region can change a verdict for a device behind the anchor. */
     private boolean isDominatedByAnchor(Region region) {
-        int hazard = movement.isClose() ? EARTH : 0;
-        if ((region.getFeatures() & (SOURCE | hazard)) == 0
-                && !region.hasUnknownSwitch()
-                && hasInAnchorIf(region, BRANCH, BRANCH | SOURCE)
-                && hasInAnchorIf(region, LOAD, LOAD | SOURCE)
-                && hasInAnchorIf(region, LIVE_SENSOR, LIVE_SENSOR)) {
-            return true;
+        int newEarths = movement.isClose() ? EARTH | REPORTED_EARTH : 0;
+        if ((getFeatures(region) & (SOURCE | LIVE_SENSOR | newEarths)) == 0 && !region.hasUnknownSwitch()) {
+            return hasInAnchorIf(region, BRANCH, BRANCH | SOURCE) && hasInAnchorIf(region, LOAD, LOAD | SOURCE);
         }
-        // A side with a source is hazardous only if it has a reported earth and no live sensor.
+        // On a side with a source, only a live sensor matters, and a reported earth if there is no live sensor.
         return region.hasAnchorFeature(SOURCE)
-                && hasInAnchorIf(region, movement.isClose() ? REPORTED_EARTH : LIVE_SENSOR, LIVE_SENSOR);
+                && hasInAnchorIf(region, LIVE_SENSOR | (newEarths & REPORTED_EARTH), LIVE_SENSOR);
     }
 
-    private static boolean hasInAnchorIf(Region region, int regionFeature, int anchorFeatures) {
-        return (region.getFeatures() & regionFeature) == 0 || region.hasAnchorFeature(anchorFeatures);
+    /** A moved earthing switch belongs to the region even if its node is in the anchor. */
+    private int getFeatures(Region region) {
+        return movement.isEarthingSwitch() ? region.getFeatures() | EARTH : region.getFeatures();
+    }
+
+    private boolean hasInAnchorIf(Region region, int regionFeature, int anchorFeatures) {
+        return (getFeatures(region) & regionFeature) == 0 || region.hasAnchorFeature(anchorFeatures);
     }
 
     private void addRegion(View view, Predicate<Region> isAnchorValid) {

@@ -93,7 +93,6 @@ final class ReasonFactory {
                             IntList.of(violation.terminal()),
                             region -> region.hasAnchorFeature(Features.VOLTAGE))
                     .getPoints());
-            points.removeIf(point -> point == movement.device());
         }
         Dependency dependency = new Dependency(
                 violation.certainty(), points.intStream().anyMatch(this::isUnknown), points, Overlay.ALL_ACTIVE);
@@ -114,10 +113,8 @@ final class ReasonFactory {
         if (safeWorld == null) {
             return new Dependency(Certainty.CERTAIN, false, IntList.of(), witness);
         }
-        Witness safeReadings = finding.rule().isSupplyRule()
-                ? null
-                : search.findWitness(
-                        absence, point -> isUnknown(point) ? PointState.UNCERTAIN : witness.getState(point));
+        Overlay permitPositions = point -> isUnknown(point) ? PointState.UNCERTAIN : witness.getState(point);
+        Witness safeReadings = finding.rule().isSupplyRule() ? null : search.findWitness(absence, permitPositions);
         IntList points = new IntArrayList(witness.activePoints());
         points.addAll((safeReadings == null ? safeWorld : safeReadings).activePoints());
         return new Dependency(Certainty.POSSIBLE, safeReadings != null, points, witness);
@@ -134,7 +131,12 @@ final class ReasonFactory {
         }
         int[] points = dependency.points().isEmpty()
                 ? new int[0]
-                : dependency.points().intStream().distinct().toArray();
+                : dependency
+                        .points()
+                        .intStream()
+                        .filter(point -> point != movement.device())
+                        .distinct()
+                        .toArray();
         int causeCount = causes.size() + points.length;
         for (int point : points) {
             List<OutstandingCommand> permits = state.getOutstanding(point);

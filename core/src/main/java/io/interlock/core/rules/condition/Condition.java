@@ -2,7 +2,6 @@ package io.interlock.core.rules.condition;
 
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.search.PathSearch;
-import java.util.List;
 
 /** A Boolean formula over reachability in one world. Its variables are the uncertain points. */
 public sealed interface Condition permits Junction, Negation, Reachability {
@@ -23,11 +22,6 @@ public sealed interface Condition permits Junction, Negation, Reachability {
      * {@code movement} made and false without it: some path must cross the moved device.
      */
     Condition requireCause(Movement movement, boolean negated);
-
-    /** Returns formulas whose disjunction equals this one, or an empty list if it has no disjunction to split. */
-    default List<Condition> splitCases() {
-        return List.of();
-    }
 
     static Condition of(boolean value) {
         return value ? allOf() : anyOf();

@@ -1,8 +1,6 @@
 package io.interlock.core.rules.condition;
 
 import io.interlock.core.topology.Overlay;
-import java.util.ArrayList;
-import java.util.List;
 
 /** A conjunction or a disjunction. Under negation, each acts as the other. */
 record Junction(boolean isConjunction, Condition[] operands) implements Condition {
@@ -36,21 +34,5 @@ record Junction(boolean isConjunction, Condition[] operands) implements Conditio
         }
         Condition anyCause = Condition.anyOf(causes);
         return isConjunction == negated ? anyCause : Condition.allOf(negated ? Condition.not(this) : this, anyCause);
-    }
-
-    @Override
-    public List<Condition> splitCases() {
-        if (!isConjunction) {
-            return List.of(operands);
-        }
-        List<Condition> cases = new ArrayList<>();
-        for (int index = 0; index < operands.length && cases.isEmpty(); index++) {
-            for (Condition operandCase : operands[index].splitCases()) {
-                Condition[] substituted = operands.clone();
-                substituted[index] = operandCase;
-                cases.add(Condition.allOf(substituted));
-            }
-        }
-        return cases;
     }
 }

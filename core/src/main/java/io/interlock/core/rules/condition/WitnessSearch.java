@@ -6,7 +6,6 @@ import io.interlock.core.topology.search.PathSearch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,7 @@ public final class WitnessSearch {
             return bound == Condition.SATISFIED ? MINIMAL_WORLD : null;
         }
         long stepLimit = pathSearch.getStepCount() + remainingSteps;
-        Witness witness = new Assignment(assumptions, stepLimit).searchCases(condition, bound);
+        Witness witness = new Assignment(assumptions, stepLimit).extendPaths(condition, bound);
         remainingSteps = stepLimit - pathSearch.getStepCount();
         return witness;
     }
@@ -62,19 +61,6 @@ public final class WitnessSearch {
         public PointState getState(int point) {
             PointState state = states.get(point);
             return state == null ? assumptions.getState(point) : state;
-        }
-
-        /** Searches each disjunct alone, so that their costs add instead of multiplying. */
-        @Nullable
-        Witness searchCases(Condition condition, int bound) {
-            List<Condition> cases = bound < 0 || isBudgetSpent() ? List.of() : condition.splitCases();
-            for (Condition singleCase : cases) {
-                Witness witness = searchCases(singleCase, singleCase.evaluate(this, false));
-                if (witness != null) {
-                    return witness;
-                }
-            }
-            return cases.isEmpty() ? extendPaths(condition, bound) : null;
         }
 
         private @Nullable Witness extendPaths(Condition condition, int initialBound) {

@@ -1,0 +1,175 @@
+package io.interlock.core.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.model.GridModel;
+import io.interlock.core.rules.oracle.Oracle;
+import io.interlock.core.rules.oracle.RandomScenario;
+import io.interlock.core.rules.oracle.Scenario;
+import io.interlock.core.rules.oracle.TestCommand;
+import io.interlock.core.topology.Certainty;
+import io.interlock.core.topology.ColorChange;
+import io.interlock.core.topology.Coloring;
+import io.interlock.core.topology.TopologyState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Compares the evaluator with the exhaustive oracle. {@code -Drules.seeds=N} scales the number of networks. */
+class EvaluatorPropertyTest {
+    private static final long SEED_COUNT = Long.getLong("rules.seeds", 5_000);
+    private static final int COMMANDS_PER_SEED = 24;
+
+    private record Case(Scenario scenario, Oracle oracle, TestCommand command, Verdict verdict) {
+        GridModel getModel() {
+            return scenario.getModel();
+        }
+    }
+
+    @Test
+    void refusesWithExactlyTheCodesOfTheOracle() {
+        Map<ReasonCode, Integer> codeCounts = new ConcurrentHashMap<>();
+        forEachCase(SEED_COUNT, testCase -> {
+            Set<ReasonCode> codes = getCodes(testCase.verdict());
+            assertThat(codes).isEqualTo(testCase.oracle().checkCommand(testCase.command()));
+            codes.forEach(code -> codeCounts.merge(code, 1, Integer::sum));
+        });
+        System.out.println(SEED_COUNT * COMMANDS_PER_SEED + " cases: " + codeCounts);
+        assertThat(codeCounts.keySet()).containsAll(ReasonCode.RULES).contains(ReasonCode.PERMIT_CONFLICT);
+        assertThat(codeCounts.values()).allMatch(count -> count >= 100);
+    }
+
+    @Test
+    void staysSoundWithoutAnyStepBudget() {
+        forEachCase(SEED_COUNT / 5, testCase -> {
+            Scenario scenario = testCase.scenario();
+            Verdict bounded = new CommandChecker(scenario.getState(), scenario.getModes(), ReadingAges.UNAVAILABLE, 0)
+                    .checkCommand(testCase.command().toCommand(testCase.getModel()));
+            assertThat(getCodes(bounded)).containsAll(testCase.oracle().checkCommand(testCase.command()));
+        });
+    }
+
+    @Test
+    void reportsCertaintyDependencyAndLoadsOfTheOracle() {
+        forEachCase(
+                SEED_COUNT / 5,
+                testCase -> testCase.verdict().reasons().forEach(reason -> checkReason(testCase, reason)));
+    }
+
+    @Test
+    void recordsTheAffectedSectionsOfTheOracle() {
+        forEachCase(SEED_COUNT / 5, testCase -> {
+            GridModel model = testCase.getModel();
+            if (testCase.verdict().reasons().stream().noneMatch(reason -> reason.mode() == RuleMode.LOCKED)) {
+                assertThat(Arrays.stream(testCase.verdict().affectedSections().toArray())
+                                .flatMap(section ->
+                                        model.getSectionNodes(section).intStream())
+                                .mapToObj(model.getNodes()::getId))
+                        .containsExactlyInAnyOrderElementsOf(testCase.oracle().findAffectedNodes(testCase.command()));
+            }
+        });
+    }
+
+    @Test
+    void computesTheColorsOfTheOracle() {
+        forEachCase(SEED_COUNT / 5, testCase -> {
+            GridModel model = testCase.getModel();
+            Oracle oracle = testCase.oracle();
+            Coloring coloring = Coloring.colorGrid(testCase.scenario().getState());
+            for (int section = 0; section < model.getSectionCount(); section++) {
+                assertThat(coloring.getColor(section)).isEqualTo(oracle.getColor(model.getSectionId(section)));
+            }
+            if (getCodes(testCase.verdict()).contains(ReasonCode.ALREADY_IN_POSITION)
+                    || getCodes(testCase.verdict()).contains(ReasonCode.DEVICE_RESERVED)) {
+                return;
+            }
+            List<ColorChange> expected = IntStream.range(0, model.getSectionCount())
+                    .mapToObj(section -> new ColorChange(
+                            model.getSectionId(section),
+                            model.describeSection(section),
+                            oracle.getColorBefore(testCase.command(), model.getSectionId(section)),
+                            oracle.getColorAfter(testCase.command(), model.getSectionId(section))))
+                    .filter(change -> !change.before().equals(change.after()))
+                    .toList();
+            assertThat(testCase.scenario()
+                            .createChecker()
+                            .previewCommand(testCase.command().toCommand(model))
+                            .colorChanges())
+                    .isEqualTo(expected);
+        });
+    }
+
+    @Test
+    void returnsTheSameVerdictFromAStateWithoutHistory() {
+        forEachCase(SEED_COUNT / 5, testCase -> {
+            TopologyState original = testCase.scenario().getState();
+            TopologyState rebuilt = new TopologyState(testCase.getModel());
+            for (int point = testCase.getModel().getPoints().size() - 1; point >= 0; point--) {
+                original.getOutstanding(point).forEach(rebuilt::putOutstanding);
+                rebuilt.setReading(point, original.getReading(point));
+            }
+            for (TopologyState state : List.of(rebuilt, original.copy())) {
+                CommandChecker checker =
+                        new CommandChecker(state, testCase.scenario().getModes(), ReadingAges.UNAVAILABLE);
+                assertThat(checker.checkCommand(testCase.command().toCommand(testCase.getModel())))
+                        .isEqualTo(testCase.verdict());
+            }
+        });
+    }
+
+    private static void checkReason(Case testCase, Reason reason) {
+        ReasonCode code = reason.code();
+        Oracle oracle = testCase.oracle();
+        GridModel model = testCase.getModel();
+        if (code == ReasonCode.LOAD_INTERRUPTION) {
+            assertThat(reason.loads().stream()
+                            .map(load -> model.getDefinition()
+                                    .loads()
+                                    .get(model.getLoads().requireIndex(load))
+                                    .node()))
+                    .hasSameElementsAs(oracle.findInterruptedNodes(testCase.command()));
+        }
+        if (code.isRule() && !code.isSupplyRule() && code != ReasonCode.UNDEFINED_AREA) {
+            assertThat(reason.certainty() == Certainty.CERTAIN)
+                    .as("%s", reason)
+                    .isEqualTo(oracle.isViolationCertain(testCase.command(), code));
+            assertThat(reason.dependsOnUnknown() || oracle.isViolationIndependentOfUnknowns(testCase.command(), code))
+                    .as("%s", reason)
+                    .isTrue();
+            assertThat(reason.path()).as("%s", reason).isNotEmpty();
+        }
+        if (reason.dependsOnUnknown()) {
+            assertThat(reason.unknownDevices()).as("%s", reason).isNotEmpty();
+        }
+    }
+
+    private static Set<ReasonCode> getCodes(Verdict verdict) {
+        return verdict.reasons().stream().map(Reason::code).collect(Collectors.toSet());
+    }
+
+    private static void forEachCase(long seedCount, Consumer<Case> check) {
+        LongStream.range(0, seedCount).parallel().forEach(seed -> {
+            RandomScenario generator = new RandomScenario(seed);
+            Scenario scenario = generator.getScenario();
+            Oracle oracle = new Oracle(scenario);
+            for (int step = 0; step < COMMANDS_PER_SEED; step++) {
+                TestCommand command = generator.generateCommand();
+                try {
+                    Verdict verdict = scenario.checkCommand(command);
+                    check.accept(new Case(scenario, oracle, command, verdict));
+                    generator.recordOutcome(command, verdict.reasons().isEmpty());
+                } catch (AssertionError | RuntimeException error) {
+                    throw new AssertionError(
+                            "seed " + seed + ", step " + step + ": " + command + "\n" + scenario, error);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,129 @@
+package io.interlock.core.rules.oracle;
+
+import io.interlock.core.model.ModelDefinition.Switch;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.RuleMode;
+import io.interlock.core.topology.Reading;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** A seeded random network of 4 to 14 nodes, with a stream of reading changes and commands. */
+public final class RandomScenario {
+    private static final List<Reading> UNKNOWN_POSITIONS =
+            List.of(Reading.INTERMEDIATE, Reading.BAD_QUALITY, Reading.STALE);
+
+    private final SplittableRandom random;
+    private final TestNetworkBuilder builder = new TestNetworkBuilder();
+    private final int nodeCount;
+    private final double unknownProbability;
+    private final Scenario scenario;
+
+    public RandomScenario(long seed) {
+        random = new SplittableRandom(seed);
+        nodeCount = random.nextInt(4, 15);
+        unknownProbability = random.nextDouble(0.35);
+        int stationCount = random.nextInt(1, 6);
+        for (int node = 0; node < nodeCount; node++) {
+            builder.selectStation("S" + node * stationCount / nodeCount).addNodes("n" + node);
+        }
+        int edgeCount = nodeCount + random.nextInt(5);
+        for (int edge = 1; edge < edgeCount; edge++) {
+            int node = edge < nodeCount ? edge : random.nextInt(1, nodeCount);
+            addEdge(edge, "n" + node, "n" + random.nextInt(Math.max(0, edge < nodeCount ? node - 3 : 0), node));
+        }
+        addAttachments();
+        scenario = new Scenario(builder.buildDefinition());
+        List.copyOf(scenario.readings.keySet()).forEach(this::randomizeReading);
+        if (random.nextInt(3) == 0) {
+            ReasonCode.RULES.forEach(rule -> scenario.setMode(rule, selectElement(List.of(RuleMode.values()))));
+        } else if (random.nextInt(3) == 0) {
+            // With a single rule, no other rule can mask a missed conflict.
+            ReasonCode.RULES.forEach(rule -> scenario.setMode(rule, RuleMode.DO_NOT_CHECK));
+            scenario.setMode(selectElement(ReasonCode.RULES), RuleMode.LOCKED);
+        }
+    }
+
+    public Scenario getScenario() {
+        return scenario;
+    }
+
+    /** Changes a reading or ends a permit with some probability, then returns a command. */
+    public TestCommand generateCommand() {
+        if (random.nextInt(3) == 0) {
+            randomizeReading(selectElement(List.copyOf(scenario.readings.keySet())));
+        }
+        if (scenario.outstanding.size() > random.nextInt(1, 12) || scenario.outstanding.size() > 4) {
+            TestCommand permit = selectElement(scenario.outstanding);
+            scenario.setReading(permit.device(), permit.isClose() ? Reading.CLOSED : Reading.OPEN)
+                    .removePermit(permit);
+        }
+        Switch device = selectElement(scenario.definition.switches());
+        for (int attempt = 0; attempt < 3 && isUncertain(device.id()); attempt++) {
+            device = selectElement(scenario.definition.switches());
+        }
+        boolean isClose = (scenario.readings.get(device.id()) == Reading.OPEN) != (random.nextInt(50) == 0);
+        return new TestCommand(device.id(), isClose, isClose && random.nextInt(5) == 0);
+    }
+
+    /** Makes a permitted command outstanding, and sometimes a refused one, as an override or a later reading would. */
+    public void recordOutcome(TestCommand command, boolean isPermitted) {
+        if (isPermitted || (!isUncertain(command.device()) && random.nextInt(8) == 0)) {
+            scenario.addPermit(command);
+        }
+    }
+
+    private boolean isUncertain(String device) {
+        return scenario.readings.get(device).isUnknown()
+                || scenario.outstanding.stream()
+                        .anyMatch(permit -> permit.device().equals(device));
+    }
+
+    private void randomizeReading(String point) {
+        boolean isSensor = point.startsWith("V");
+        if (random.nextDouble() < unknownProbability) {
+            scenario.setReading(point, isSensor ? Reading.BAD_QUALITY : selectElement(UNKNOWN_POSITIONS));
+        } else if (isSensor) {
+            scenario.setReading(point, random.nextBoolean() ? Reading.LIVE : Reading.DEAD);
+        } else {
+            scenario.setReading(
+                    point, random.nextDouble() < (point.startsWith("E") ? 0.3 : 0.55) ? Reading.CLOSED : Reading.OPEN);
+        }
+    }
+
+    private void addEdge(int index, String node1, String node2) {
+        switch (random.nextInt(index == 1 ? 3 : 0, 14)) {
+            case 0 -> builder.addLine("L" + index, node1, node2);
+            case 1 -> builder.addLine("L" + index, node1, node2, random.nextBoolean() ? selectNode() : node2);
+            case 2 -> builder.addTransformer("T" + index, node1, node2);
+            case 3 -> builder.addLoadBreakSwitch("W" + index, node1, node2, Position.OPEN);
+            case 4 -> builder.addSynchroCheckBreaker("Y" + index, node1, node2, Position.OPEN);
+            case 5, 6, 7 -> builder.addBreaker("B" + index, node1, node2, Position.OPEN);
+            default -> builder.addDisconnector("Q" + index, node1, node2, Position.OPEN);
+        }
+    }
+
+    private void addAttachments() {
+        for (int count = random.nextInt(4); count > 0; count--) {
+            builder.addSource("G" + count, selectNode(), random.nextBoolean() ? "north" : null);
+        }
+        for (int count = random.nextInt(4); count > 0; count--) {
+            builder.addLoad("D" + count, selectNode());
+        }
+        for (int count = random.nextInt(4); count > 0; count--) {
+            builder.addEarthingSwitch("E" + count, selectNode(), Position.OPEN);
+        }
+        for (int count = random.nextInt(3); count > 0; count--) {
+            builder.addSensor("V" + count, selectNode());
+        }
+    }
+
+    private String selectNode() {
+        return "n" + random.nextInt(nodeCount);
+    }
+
+    private <T> T selectElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}
