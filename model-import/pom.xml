@@ -31,14 +31,44 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <version>1.28.0</version>
+    </dependency>
+    <!-- Reading IIDM needs none of PowSyBl's solvers, native libraries or command-line tools. -->
+    <dependency>
       <groupId>com.powsybl</groupId>
       <artifactId>powsybl-iidm-serde</artifactId>
       <version>${powsybl.version}</version>
+      <exclusions>
+        <exclusion><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></exclusion>
+        <exclusion><groupId>com.powsybl</groupId><artifactId>powsybl-math-native</artifactId></exclusion>
+        <exclusion><groupId>com.powsybl</groupId><artifactId>powsybl-computation-local</artifactId></exclusion>
+        <exclusion><groupId>com.powsybl</groupId><artifactId>powsybl-tools</artifactId></exclusion>
+        <exclusion><groupId>org.jgrapht</groupId><artifactId>*</artifactId></exclusion>
+        <exclusion><groupId>us.hebi.matlab.mat</groupId><artifactId>*</artifactId></exclusion>
+        <exclusion><groupId>org.ejml</groupId><artifactId>*</artifactId></exclusion>
+        <exclusion><groupId>gov.nist.math</groupId><artifactId>*</artifactId></exclusion>
+        <exclusion><groupId>org.scijava</groupId><artifactId>*</artifactId></exclusion>
+        <exclusion><groupId>com.google.auto.service</groupId><artifactId>*</artifactId></exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>com.powsybl</groupId>
       <artifactId>powsybl-iidm-impl</artifactId>
       <version>${powsybl.version}</version>
+      <exclusions>
+        <exclusion><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></exclusion>
+        <exclusion><groupId>com.powsybl</groupId><artifactId>powsybl-math-native</artifactId></exclusion>
+        <exclusion><groupId>com.powsybl</groupId><artifactId>powsybl-computation-local</artifactId></exclusion>
+        <exclusion><groupId>com.powsybl</groupId><artifactId>powsybl-tools</artifactId></exclusion>
+        <exclusion><groupId>org.jgrapht</groupId><artifactId>*</artifactId></exclusion>
+        <exclusion><groupId>us.hebi.matlab.mat</groupId><artifactId>*</artifactId></exclusion>
+        <exclusion><groupId>org.ejml</groupId><artifactId>*</artifactId></exclusion>
+        <exclusion><groupId>gov.nist.math</groupId><artifactId>*</artifactId></exclusion>
+        <exclusion><groupId>org.scijava</groupId><artifactId>*</artifactId></exclusion>
+        <exclusion><groupId>com.google.auto.service</groupId><artifactId>*</artifactId></exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>com.powsybl</groupId>

@@ -18,8 +18,8 @@
       <withFormattedMessage>true</withFormattedMessage>
     </encoder>
   </appender>
-  <logger name="com.powsybl" level="WARN"/>
   <logger name="io.microraft" level="ERROR"/>
+  <logger name="com.powsybl" level="ERROR"/>
   <root level="${INTERLOCK_LOG_LEVEL:-INFO}">
     <appender-ref ref="${INTERLOCK_LOG_FORMAT:-text}"/>
   </root>

@@ -27,13 +27,13 @@ final class GeneratedStation {
             List.of(DOUBLE_BUSBAR, DOUBLE_BUSBAR, DOUBLE_BUSBAR, DOUBLE_BUSBAR, SINGLE_BUS, RING, BREAKER_AND_A_HALF);
     private static final List<Layout> DISTRIBUTION_LAYOUTS = List.of(SINGLE_BUS, SINGLE_BUS, DOUBLE_BUSBAR);
 
-    private static final double DISTRIBUTION_PROBABILITY = 0.88;
+    private static final double FRACTION_WITHOUT_LOADS = 0.12;
     private static final double DOUBLY_FED_PROBABILITY = 0.15;
     private static final double LOAD_BREAK_PROBABILITY = 0.1;
 
-    // The load count is log-normal. Its median is calibrated to a mean of 90.5 switches for each station.
-    private static final double MEDIAN_LOAD_COUNT = 8.05;
-    private static final double LOAD_COUNT_SIGMA = 0.65;
+    // The load count is log-logistic. Its median is calibrated to a mean of 90.5 switches for each station.
+    private static final double MEDIAN_LOAD_COUNT = 6.6;
+    private static final double LOAD_COUNT_SPREAD = 0.45;
     private static final int MAX_LOAD_COUNT = 40;
 
     private final ModelBuilder model;
@@ -88,19 +88,20 @@ final class GeneratedStation {
     /**
      * Adds the loads and all switchgear. Call it once, after the last line.
      *
+     * @param sizeQuantile the station's rank by size, from 0 to 1
      * @param fixedLayout whether the station must have loads and a double busbar at {@link #REGIONAL_KV}
      */
-    void buildSwitchgear(Random random, boolean fixedLayout) {
-        if (fixedLayout || random.nextDouble() < DISTRIBUTION_PROBABILITY) {
-            addDistribution(random);
+    void buildSwitchgear(Random random, double sizeQuantile, boolean fixedLayout) {
+        if (fixedLayout || sizeQuantile >= FRACTION_WITHOUT_LOADS) {
+            addDistribution(random, sizeQuantile);
         }
         buildYard(backboneYard, BACKBONE_LAYOUTS, random);
         buildYard(regionalYard, fixedLayout ? List.of(DOUBLE_BUSBAR) : REGIONAL_LAYOUTS, random);
         buildYard(distributionYard, DISTRIBUTION_LAYOUTS, random);
     }
 
-    private void addDistribution(Random random) {
-        double sample = MEDIAN_LOAD_COUNT * StrictMath.exp(LOAD_COUNT_SIGMA * random.nextGaussian());
+    private void addDistribution(Random random, double sizeQuantile) {
+        double sample = MEDIAN_LOAD_COUNT * StrictMath.pow(sizeQuantile / (1 - sizeQuantile), LOAD_COUNT_SPREAD);
         int loadCount = Math.clamp(Math.round(sample), 1, MAX_LOAD_COUNT);
         addTransformers(loadCount <= 3 ? 1 : 2 + loadCount / 16, REGIONAL_KV, DISTRIBUTION_KV);
         addLoad("F1", Circuit.Kind.FEEDER);

@@ -29,6 +29,7 @@ public final class GridGenerator {
     private static final int EXTERNAL_INFEED_COUNT = 2;
     private static final int FIXED_LAYOUT_STATION_COUNT = 3;
     private static final int HUB_SPACING = 3;
+    private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
     private static final double CROSS_LINE_PROBABILITY = 0.65;
     private static final double TAP_PROBABILITY = 0.2;
     private static final double EARTHED_PROBABILITY = 0.06;
@@ -76,8 +77,11 @@ public final class GridGenerator {
                 stations.get(index).addSource(REGIONAL_KV, null);
             }
         }
+        // A low-discrepancy sequence keeps station sizes uneven and their total nearly independent of the seed.
+        double firstQuantile = random.nextDouble();
         for (int index = 0; index < stations.size(); index++) {
-            stations.get(index).buildSwitchgear(random, index < FIXED_LAYOUT_STATION_COUNT);
+            double sizeQuantile = (firstQuantile + index * GOLDEN_RATIO) % 1;
+            stations.get(index).buildSwitchgear(random, sizeQuantile, index < FIXED_LAYOUT_STATION_COUNT);
         }
         return model.build();
     }

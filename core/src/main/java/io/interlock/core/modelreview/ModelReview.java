@@ -34,7 +34,7 @@ public record ModelReview(
     /** Colors the whole grid twice, so it must not run on a thread that decides commands. */
     public static ModelReview reviewModel(GridModel model) {
         ModelDefinition definition = model.getDefinition();
-        Coloring normalColoring = colorModel(model, device -> device.normalPosition() == Position.CLOSED);
+        Coloring normalColoring = colorNormalState(model);
         List<Finding> findings = new ArrayList<>();
         for (ModelWarning warning : model.findWarnings()) {
             findings.add(new Finding(
@@ -54,6 +54,11 @@ public record ModelReview(
                 definition.voltageSensors().size(),
                 normalColoring.getIslandCount(),
                 List.copyOf(findings));
+    }
+
+    /** Colors {@code model} with earthing switches open and all other switches in their normal position. */
+    public static Coloring colorNormalState(GridModel model) {
+        return colorModel(model, device -> device.normalPosition() == Position.CLOSED);
     }
 
     private static void checkSwitchKinds(ModelDefinition definition, List<Finding> findings) {

@@ -6,7 +6,7 @@ import io.interlock.modelimport.assembly.ModelAssembler;
 import io.interlock.modelimport.assembly.Role;
 import io.interlock.modelimport.assembly.SourceNetwork;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +20,9 @@ final class BoundaryResolver {
     static void resolveBoundaries(CimDataset dataset, SourceNetwork network) {
         Map<String, List<Equipment>> equipmentByNode = network.groupEquipmentByNode();
         Set<String> replacedIds = new HashSet<>();
-        for (CimObject node : findBoundaryNodes(dataset)) {
+        Set<String> dcNodes = new HashSet<>();
+        for (Map.Entry<CimObject, Boolean> boundary : findBoundaryNodes(dataset).entrySet()) {
+            CimObject node = boundary.getKey();
             List<Equipment> attached = equipmentByNode.getOrDefault(node.getId(), List.of());
             List<String> equivalentIds = attached.stream()
                     .filter(item -> item.sourceType().equals(EQUIVALENT_CLASS))
@@ -34,25 +36,44 @@ final class BoundaryResolver {
                     .count();
             if (sideCount > 1) {
                 replacedIds.addAll(equivalentIds);
+                if (boundary.getValue()) {
+                    dcNodes.add(node.getId());
+                }
             } else if (!equivalentIds.isEmpty()) {
                 equivalentIds.forEach(id -> network.addWarning(ImportWarning.BOUNDARY_SOURCE, id));
             } else if (sideCount == 1) {
                 ModelAssembler.addBoundarySource(network, node.getId(), node.findValue(CimProperty.NAME));
             }
         }
-        network.replaceEquipment(
-                item -> replacedIds.contains(item.id()) ? item.withRole(Role.REPLACED_BY_NEIGHBOR) : item);
+        network.replaceEquipment(item -> replacedIds.contains(item.id())
+                ? item.withRole(Role.REPLACED_BY_NEIGHBOR).withNodes(List.of())
+                : separateDcEnds(item, dcNodes));
     }
 
-    /** CGMES 2.4 flags the node, and CGMES 3.0 has a BoundaryPoint that refers to it. */
-    private static Set<CimObject> findBoundaryNodes(CimDataset dataset) {
-        Set<CimObject> nodes = new LinkedHashSet<>();
+    /**
+     * A simplified DC link is two AC conductors on one boundary node, which must not make their networks synchronous.
+     * Each gets its own end outside every station, where the assembler adds a source.
+     */
+    private static Equipment separateDcEnds(Equipment item, Set<String> dcNodes) {
+        return item.nodes().size() < 2
+                ? item
+                : item.withNodes(item.nodes().stream()
+                        .map(node -> dcNodes.contains(node) ? node + "#" + item.id() : node)
+                        .toList());
+    }
+
+    /** CGMES 2.4 flags the node, and CGMES 3.0 has a BoundaryPoint that refers to it. A value is true for DC. */
+    private static Map<CimObject, Boolean> findBoundaryNodes(CimDataset dataset) {
+        Map<CimObject, Boolean> nodes = new LinkedHashMap<>();
         for (CimObject object : dataset.getObjects()) {
             CimObject node = object.getBoolean(CimProperty.NODE_IS_BOUNDARY, false)
                     ? object
                     : dataset.findTarget(object, CimProperty.BOUNDARY_POINT_NODE);
             if (node != null) {
-                nodes.add(node);
+                String description = node.findValue(CimProperty.DESCRIPTION);
+                boolean describedAsDc = description != null && description.startsWith("HVDC");
+                nodes.merge(
+                        node, object.getBoolean(CimProperty.BOUNDARY_POINT_IS_DC, describedAsDc), Boolean::logicalOr);
             }
         }
         return nodes;

@@ -112,7 +112,7 @@ final class CimDataset {
             return;
         }
         String storedValue = object.putValueIfAbsent(property, value);
-        if (!storedValue.equals(value) && property != CimProperty.NAME) {
+        if (!storedValue.equals(value) && property != CimProperty.NAME && property != CimProperty.DESCRIPTION) {
             throw cursor.createError(object.getLabel() + ": " + property.getLocalName() + " is both '" + storedValue
                     + "' and '" + value + "'; import one version of each profile");
         }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The CIM properties that the import uses. Their local names are the same in CGMES 2.4 and 3.0. */
 enum CimProperty {
     NAME("IdentifiedObject.name"),
+    DESCRIPTION("IdentifiedObject.description"),
     TERMINAL_EQUIPMENT("Terminal.ConductingEquipment"),
     TERMINAL_NODE("Terminal.ConnectivityNode"),
     TERMINAL_SEQUENCE("ACDCTerminal.sequenceNumber"),
@@ -16,6 +17,7 @@ enum CimProperty {
     NODE_CONTAINER("ConnectivityNode.ConnectivityNodeContainer"),
     NODE_IS_BOUNDARY("ConnectivityNode.boundaryPoint"),
     BOUNDARY_POINT_NODE("BoundaryPoint.ConnectivityNode"),
+    BOUNDARY_POINT_IS_DC("BoundaryPoint.isDirectCurrent"),
     EQUIPMENT_CONTAINER("Equipment.EquipmentContainer"),
     EQUIPMENT_BASE_VOLTAGE("ConductingEquipment.BaseVoltage"),
     BAY_VOLTAGE_LEVEL("Bay.VoltageLevel"),

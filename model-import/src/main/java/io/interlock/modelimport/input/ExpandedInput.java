@@ -144,7 +144,7 @@ public final class ExpandedInput implements AutoCloseable {
                     .filter(candidate -> !candidate.isDirectory())
                     .limit(MAX_FILE_COUNT + 1L)
                     .toList()) {
-                String entryName = name + "/" + entry.getName();
+                String entryName = name + "/" + entry.getName().replaceAll("\\p{Cc}", "?");
                 if (!acceptName(entryName)) {
                     continue;
                 }
@@ -152,7 +152,7 @@ public final class ExpandedInput implements AutoCloseable {
                 try (CheckedInputStream content = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
                     Path copy = copyToTemporaryFile(entryName, content);
                     if (content.getChecksum().getValue() != entry.getCrc()) {
-                        throw new ZipException("entry " + entry.getName() + " has a wrong checksum");
+                        throw new ZipException(entryName + " has a wrong checksum");
                     }
                     expandFile(entryName, copy, depth + 1);
                 }

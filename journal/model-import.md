@@ -1,0 +1,56 @@
+# Model import
+
+## Problem
+
+A conductor that the import drops looks like a permanent gap, so the checker would permit earthing a live line. A switch that
+the import invents is as bad: no station reports it, or an operator takes it for an isolation point.
+
+## CGMES: PowSyBl's conversion or a direct reader
+
+Earlier research on PowSyBl 7.5.1 found that it drops fuses, reclosers, disconnecting breakers, one-terminal ground disconnectors
+and lines without `bch` with no message, merges substations, and gives Svedala 878 fictitious breakers. A repair would have to
+read the source anyway to learn what is missing, so it was not built. The direct StAX reader needs 26 properties. It
+treats anything that a terminal refers to as conducting equipment, so an unknown class is an error and not a gap.
+PowSyBl's conversion stays in test scope as the independent reference.
+
+| Model | Switches | Our energized islands | PowSyBl's synchronous components | Cause of the difference |
+| --- | --- | --- | --- | --- |
+| MicroGrid 3.0 | 26 | 1 | 1 | |
+| MiniGrid 2.4, 3.0 | 90 | 1 | 1; 2 with `convert-boundary` | A line has a disconnected terminal, which we keep connected |
+| SmallGrid 2.4, 2.4 HVDC, 3.0 | 1,107 | 1 | 1 | |
+| Svedala | 1,464 | 7 | 6 | One disconnected generator has no bus in PowSyBl; for us a source is always live |
+| ReliCapGrid | 2,787 | 12 | 10; 9 with `convert-boundary` | Three such generators. Also, three lines meet at boundary point BP_SD-EH_DC1, and a tie line joins only two |
+
+With `convert-boundary` on and fictitious switches for terminals off, the islands have exactly the same busbars, sources and loads
+in all eight models, apart from those generators. `ConformityModelsTest` asserts that.
+
+The first guess for ReliCapGrid was a DC boundary point. That was wrong, but it exposed a real bug: the first version joined
+both sides of a simplified DC link and so made them synchronous. Each side now ends in its own source.
+
+## Fictitious switches
+
+The French grid has 64,521 real switches, 20,593 closed fictitious ones and 590 open ones. No fictitious switch differs between
+two snapshots five minutes apart, while 43 real ones do. Only the last option was built.
+
+| Option | Switches | Consequence |
+| --- | --- | --- |
+| Keep all as switches | 85,704 | 21,183 points that no station reports; a tap offers isolation points that do not exist |
+| All as wire | 64,521 | 590 false connections, which prove synchronism and bypasses that do not exist |
+| Closed as lines | 65,111 | A loop through a line is no bypass, so safe busbar transfers are refused |
+| Merge closed ones, keep open ones as switches | 65,111 | 590 points stay unknown until reported, which can refuse but never permits |
+
+## Disconnected terminals
+
+SSH is one snapshot, and a gap from it would outlive the next switching operation. An inserted switch would be unknown forever.
+So the equipment stays connected and the report lists it. The remaining risk, assumed synchronism across a line
+that is physically disconnected behind closed switches, is stated in the manual.
+
+## Archives
+
+`ZipInputStream` ends normally on an archive that is cut between two entries, which would lose a whole profile. `ZipFile` needs
+the central directory but does not check CRCs. The import uses `ZipFile`, checks the CRC itself, and expands nested
+archives into temporary files. In 10,000 seeded mutations of an archive, each gave an error or the same model.
+
+## Cost
+
+Excluding PowSyBl's solvers, native libraries and tools removed 19 jars and 11 MB from the runtime class path.

@@ -1,0 +1,258 @@
+package io.interlock.modelimport;
+
+import static io.interlock.modelimport.CimDocumentBuilder.CGMES_2_4;
+import static io.interlock.modelimport.CimDocumentBuilder.CGMES_3_0;
+import static io.interlock.modelimport.CimDocumentBuilder.createTwoStations;
+import static io.interlock.modelimport.CimDocumentBuilder.formatReference;
+import static io.interlock.modelimport.CimDocumentBuilder.formatValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.core.model.ModelDefinition.Node;
+import io.interlock.core.model.ModelDefinition.Source;
+import io.interlock.core.model.ModelDefinition.Station;
+import io.interlock.core.model.ModelDefinition.Switch;
+import io.interlock.core.model.ModelDefinition.VoltageSensor;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.modelimport.assembly.ImportWarning;
+import io.interlock.modelimport.assembly.Role;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Covers each known way in which a CGMES conversion silently loses or misreads equipment, in both versions. */
+@ParameterizedClass
+@ValueSource(strings = {CGMES_2_4, CGMES_3_0})
+class CgmesMappingTest extends ImportTestBase {
+    private final CimDocumentBuilder document;
+    private final CimDocumentBuilder secondDocument;
+
+    CgmesMappingTest(String namespace) {
+        document = createTwoStations(namespace);
+        secondDocument = new CimDocumentBuilder(namespace);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Breaker,BREAKER",
+        "DisconnectingCircuitBreaker,BREAKER",
+        "Recloser,BREAKER",
+        "ProtectedSwitch,BREAKER",
+        "Fuse,BREAKER",
+        "LoadBreakSwitch,LOAD_BREAK_SWITCH",
+        "Disconnector,DISCONNECTOR",
+        "Switch,DISCONNECTOR",
+        "Sectionaliser,DISCONNECTOR",
+        "Jumper,DISCONNECTOR",
+        "Cut,DISCONNECTOR"
+    })
+    void keepsOpenSwitchAndBothOfItsStations(String className, SwitchKind expectedKind) {
+        document.addSwitch(className, "X", true, "a2", "b1")
+                .updateObject(className, "X", formatReference("Equipment.EquipmentContainer", "B.level"));
+        var result = importDocuments();
+        assertThat(getSwitch(result, "X"))
+                .isEqualTo(new Switch("X", null, "B", expectedKind, "a2", "b1", Position.OPEN, false));
+        assertThat(result.model().getDefinition().stations())
+                .extracting(Station::id)
+                .containsExactly("A", "B");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Fuse", "Jumper", "Cut", "ACLineSegment", "SeriesCompensator", "EquivalentBranch"})
+    void keepsConductorWithoutElectricalParameters(String className) {
+        document.addEquipment(className, "X", "a2", "b1");
+        assertThat(importDocuments().model().getDefinition().lines())
+                .containsExactly(new Branch("X", null, List.of("a2", "b1")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GroundDisconnector,a2,",
+        "GroundDisconnector,a2 a3,",
+        "GroundDisconnector,a3 a2,",
+        "GroundDisconnector,a3 a2,a3",
+        "Disconnector,a2 a3,a3",
+        "Breaker,a3 a2,a3"
+    })
+    void recognizesEarthingSwitchByClassOrGround(String className, String nodes, String groundNode) {
+        document.addSwitch(className, "Q8", false, nodes.split(" ", -1));
+        if (groundNode != null) {
+            document.addEquipment("Ground", "earth", groundNode);
+        }
+        var result = importDocuments();
+        assertThat(getSwitch(result, "Q8"))
+                .isEqualTo(new Switch("Q8", null, "A", SwitchKind.EARTHING_SWITCH, "a2", null, Position.CLOSED, false));
+        assertThat(result.model().getSwitchCount()).isEqualTo(2);
+    }
+
+    @Test
+    void keepsBothEarthingSwitchesOnSharedGround() {
+        document.addSwitch("GroundDisconnector", "Q51", true, "a1", "a3")
+                .addSwitch("GroundDisconnector", "Q52", true, "a3", "a2")
+                .addEquipment("Ground", "earth", "a3");
+        var result = importDocuments();
+        assertThat(List.of(getSwitch(result, "Q51"), getSwitch(result, "Q52")))
+                .extracting(Switch::node1, Switch::node2)
+                .containsExactly(tuple("a1", null), tuple("a2", null));
+    }
+
+    @Test
+    void keepsConductorThatHasGroundBetweenTwoSwitches() {
+        document.addSwitch("Disconnector", "Q9", true, "a2", "a3").addEquipment("Ground", "earth", "a2");
+        var result = importDocuments();
+        assertThat(getRoles(result))
+                .containsEntry("Q0", Role.BREAKER)
+                .containsEntry("Q9", Role.DISCONNECTOR)
+                .containsEntry("earth", Role.EARTHING_SWITCH);
+        assertThat(getWarnedIds(result, ImportWarning.DIRECT_EARTH)).containsExactly("earth");
+    }
+
+    @Test
+    void keepsSwitchWithBothEndsOnOneNode() {
+        document.addSwitch("Breaker", "X", true, "a2", "a2");
+        var result = importDocuments();
+        assertThat(getSection(result, getSwitch(result, "X").node2())).isEqualTo(getSection(result, "a2"));
+        assertThat(getWarnedIds(result, ImportWarning.BOTH_ENDS_ON_ONE_NODE)).containsExactly("X");
+    }
+
+    @Test
+    void prefersSshPositionAndReportsMissingPosition() {
+        document.addEquipment("Disconnector", "Q9", "a2", "a3");
+        secondDocument.updateObject("Switch", "Q0", formatValue("Switch.open", true));
+        var result = importDocuments();
+        assertThat(result.model().getDefinition().switches())
+                .extracting(Switch::id, Switch::kind, Switch::normalPosition)
+                .containsExactly(
+                        tuple("Q0", SwitchKind.BREAKER, Position.OPEN),
+                        tuple("Q9", SwitchKind.DISCONNECTOR, Position.CLOSED));
+        assertThat(getWarnedIds(result, ImportWarning.POSITION_MISSING)).containsExactly("Q9");
+    }
+
+    @Test
+    void opensSwitchButKeepsLineWithDisconnectedTerminal() {
+        document.addEquipment("ACLineSegment", "L", "a2", "b1");
+        secondDocument
+                .updateObject("Terminal", "L.t1", formatValue("ACDCTerminal.connected", false))
+                .updateObject("Terminal", "Q0.t2", formatValue("ACDCTerminal.connected", false))
+                .updateObject("Equipment", "L", formatValue("Equipment.inService", false));
+        var result = importDocuments();
+        assertThat(result.model().getDefinition().switches())
+                .extracting(Switch::id, Switch::normalPosition)
+                .containsExactly(tuple("Q0", Position.OPEN));
+        assertThat(getSection(result, "a2")).isEqualTo(getSection(result, "b1"));
+        assertThat(getWarnedIds(result, ImportWarning.TERMINAL_KEPT_CONNECTED)).containsExactly("L");
+    }
+
+    @Test
+    void joinsTapAndClampIntoOneSection() {
+        document.addLineNode("tap")
+                .addEquipment("ACLineSegment", "L1", "a2", "tap")
+                .addEquipment("ACLineSegment", "L2", "tap", "b1")
+                .addEquipment("ACLineSegment", "L3", "tap", "b2")
+                .addEquipment("Clamp", "clamp", "a3")
+                .updateObject("Clamp", "clamp", formatReference("Clamp.ACLineSegment", "L2"));
+        var result = importDocuments();
+        assertThat(Stream.of("a2", "a3", "b1", "b2").map(node -> getSection(result, node)))
+                .containsOnly(getSection(result, "tap"));
+        assertThat(result.model().getDefinition().nodes()).contains(new Node("tap", null, "A", 132));
+        assertThat(getSourceNodes(result)).containsExactly("a1");
+    }
+
+    @Test
+    void keepsThreeWindingTransformerAsOneElement() {
+        document.addEquipment("PowerTransformer", "T", "a2", "a3", "b1");
+        assertThat(importDocuments().model().getDefinition().transformers())
+                .containsExactly(new Branch("T", null, List.of("a2", "a3", "b1")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ACLineSegment,LINE", "Breaker,BREAKER"})
+    void addsSourceWhereConductorLeavesModel(String className, Role expectedRole) {
+        document.addLineNode("x").addEquipment(className, "X", "a2", "x");
+        var result = importDocuments();
+        assertThat(getSourceNodes(result)).containsExactly("a1", "x");
+        assertThat(getRoles(result)).containsEntry("X", expectedRole);
+    }
+
+    @Test
+    void keepsBoundarySourceForParallelCircuitsOfOneSide() {
+        document.addLineNode("x")
+                .updateObject("ConnectivityNode", "x", formatValue("ConnectivityNode.boundaryPoint", true))
+                .addEquipment("ACLineSegment", "L1", "a2", "x")
+                .addEquipment("ACLineSegment", "L2", "a3", "x");
+        assertThat(getSourceNodes(importDocuments())).containsExactly("a1", "x");
+    }
+
+    @Test
+    void replacesEquivalentWhenBothSidesArePresent() {
+        document.addLineNode("x")
+                .addObject("BoundaryPoint", "point", formatReference("BoundaryPoint.ConnectivityNode", "x"))
+                .addEquipment("ACLineSegment", "L1", "a2", "x")
+                .addEquipment("EquivalentInjection", "neighbor", "x");
+        assertThat(getSourceNodes(importDocuments())).containsExactly("a1", "x");
+        secondDocument.addEquipment("ACLineSegment", "L2", "x", "b1");
+        var result = importDocuments();
+        assertThat(getSourceNodes(result)).containsExactly("a1");
+        assertThat(getRoles(result)).containsEntry("neighbor", Role.REPLACED_BY_NEIGHBOR);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"point,BoundaryPoint.isDirectCurrent,true", "x,IdentifiedObject.description,HVDC cable"})
+    void separatesSidesOfDcBoundaryPoint(String id, String property, String value) {
+        document.addLineNode("x")
+                .addObject("BoundaryPoint", "point", formatReference("BoundaryPoint.ConnectivityNode", "x"))
+                .updateObject("IdentifiedObject", id, formatValue(property, value))
+                .addEquipment("ACLineSegment", "L1", "a2", "x")
+                .addEquipment("EquivalentInjection", "neighbor", "x");
+        secondDocument.addEquipment("ACLineSegment", "L2", "x", "b1");
+        var result = importDocuments();
+        assertThat(getSourceNodes(result)).containsExactlyInAnyOrder("a1", "x#L1", "x#L2");
+        assertThat(getSection(result, "a2")).isNotEqualTo(getSection(result, "b1"));
+    }
+
+    @Test
+    void mapsDcLinkToUnsynchronizedSources() {
+        document.addEquipment("VsConverter", "C1", "a2")
+                .addEquipment("CsConverter", "C2", "b1")
+                .addObject("DCLineSegment", "DC");
+        var result = importDocuments();
+        assertThat(result.model().getDefinition().sources())
+                .contains(new Source("C1", null, "a2", null), new Source("C2", null, "b1", null));
+        assertThat(result.model().getDefinition().lines()).isEmpty();
+        assertThat(getRoles(result)).containsEntry("DC", Role.DC_LINK);
+    }
+
+    @Test
+    void mapsShuntsMachinesAndVoltageMeasurements() {
+        document.addEquipment("LinearShuntCompensator", "shunt", "a2")
+                .addEquipment("AsynchronousMachine", "motor", "a2")
+                .addEquipment("AsynchronousMachine", "turbine", "a2")
+                .updateObject(
+                        "AsynchronousMachine", "turbine", formatReference("RotatingMachine.GeneratingUnit", "unit"))
+                .addObject(
+                        "Analog",
+                        "VT",
+                        formatValue("Measurement.measurementType", "Voltage"),
+                        formatReference("Measurement.Terminal", "Q0.t2"));
+        var result = importDocuments();
+        assertThat(getRoles(result))
+                .containsEntry("shunt", Role.LOAD)
+                .containsEntry("motor", Role.LOAD)
+                .containsEntry("turbine", Role.SOURCE);
+        assertThat(result.model().getDefinition().voltageSensors())
+                .containsExactly(new VoltageSensor("VT", null, "a2"));
+    }
+
+    /** The second document sorts first, so references precede their definitions. */
+    private ModelImporter.Result importDocuments() {
+        writeFile("b.xml", encodeText(document.buildXml()));
+        writeFile("a.xml", encodeText(secondDocument.buildXml()));
+        return importPath(directory);
+    }
+}

@@ -1,0 +1,114 @@
+package io.interlock.modelimport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.powsybl.cgmes.conversion.CgmesImport;
+import com.powsybl.commons.datasource.DirectoryDataSource;
+import com.powsybl.iidm.network.Bus;
+import com.powsybl.iidm.network.Injection;
+import com.powsybl.iidm.network.Network;
+import com.powsybl.iidm.network.impl.NetworkFactoryImpl;
+import io.interlock.core.model.Position;
+import io.interlock.core.modelreview.ModelReview;
+import io.interlock.core.topology.Coloring;
+import io.interlock.modelimport.assembly.Role;
+import java.io.IOException;
+import java.net.JarURLConnection;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Imports ENTSO-E's conformity models and compares switches and islands with PowSyBl's independent conversion. */
+class ConformityModelsTest extends ImportTestBase {
+    @ParameterizedTest
+    @CsvSource({
+        "cgmes3-test-models/MicroGrid/.*, 26, 1",
+        "cgmes3-test-models/MiniGrid/.*, 90, 1",
+        "cgmes3-test-models/SmallGrid/.*, 1107, 1",
+        "cgmes3-test-models/Svedala/.*, 1464, 6",
+        "conformity/.*/MiniGrid/NodeBreaker/.*, 90, 1",
+        "conformity/.*/SmallGrid/NodeBreaker/.*(BaseCase|Boundary).*, 1107, 1",
+        "conformity/.*/SmallGrid/NodeBreaker/.*(HVDC|Boundary).*, 1107, 1",
+        "relicap-grid/Grid/(IGM_[^/]*/[^/]*|.*Boundary_merged.xml), 2787, 9"
+    })
+    void agreesWithPowsybl(String resourcePattern, int expectedSwitchCount, int expectedIslandCount)
+            throws IOException {
+        extractResources(resourcePattern);
+        ModelImporter.Result result = importPath(directory);
+        Network reference = convertWithPowsybl();
+
+        assertThat(result.model().getSwitchCount()).isEqualTo(expectedSwitchCount);
+        assertThat(reference.getSwitches())
+                .filteredOn(device -> !device.isFictitious())
+                .allSatisfy(
+                        device -> assertThat(getSwitch(result, device.getId()).normalPosition())
+                                .isEqualTo(device.isOpen() ? Position.OPEN : Position.CLOSED));
+
+        Coloring coloring = ModelReview.colorNormalState(result.model());
+        Map<Integer, Set<String>> islands = new TreeMap<>();
+        Map<Integer, Set<String>> referenceIslands = new TreeMap<>();
+        Set<Integer> energizedReferenceIslands = new HashSet<>();
+        for (ImportReport.Mapping item : result.report().equipment()) {
+            Bus bus = findBus(reference, item);
+            if (bus == null) {
+                continue;
+            }
+            int referenceIsland = bus.getSynchronousComponent().getNum();
+            referenceIslands
+                    .computeIfAbsent(referenceIsland, unused -> new TreeSet<>())
+                    .add(item.id());
+            if (item.role() == Role.SOURCE) {
+                energizedReferenceIslands.add(referenceIsland);
+            }
+            int island = coloring.getIsland(getSection(result, item.nodes().getFirst()));
+            if (island >= 0) {
+                islands.computeIfAbsent(island, unused -> new TreeSet<>()).add(item.id());
+            }
+        }
+        referenceIslands.keySet().retainAll(energizedReferenceIslands);
+        assertThat(islands.values())
+                .containsExactlyInAnyOrderElementsOf(referenceIslands.values())
+                .hasSize(expectedIslandCount);
+    }
+
+    /** Returns the bus of a busbar, source or load, or null for other or disconnected equipment. */
+    private static Bus findBus(Network reference, ImportReport.Mapping item) {
+        return item.nodes().size() == 1 && reference.getIdentifiable(item.id()) instanceof Injection<?> injection
+                ? injection.getTerminal().getBusView().getBus()
+                : null;
+    }
+
+    private Network convertWithPowsybl() {
+        Properties parameters = new Properties();
+        parameters.setProperty("iidm.import.cgmes.cgm-with-subnetworks", "false");
+        // By default PowSyBl pairs only two lines at a boundary point, and ReliCapGrid has one with three.
+        parameters.setProperty("iidm.import.cgmes.convert-boundary", "true");
+        // By default it also separates a line with a disconnected terminal, as in MiniGrid; the import keeps it.
+        parameters.setProperty("iidm.import.cgmes.create-fictitious-switches-for-disconnected-terminals-mode", "NEVER");
+        return new CgmesImport()
+                .importData(new DirectoryDataSource(directory, ""), new NetworkFactoryImpl(), parameters);
+    }
+
+    private void extractResources(String pattern) throws IOException {
+        var connection = (JarURLConnection)
+                ConformityModelsTest.class.getResource("/cgmes3-test-models").openConnection();
+        connection.setUseCaches(false);
+        try (JarFile jar = connection.getJarFile()) {
+            for (JarEntry entry : jar.stream()
+                    .filter(candidate -> candidate.getName().matches(pattern) && !candidate.isDirectory())
+                    .toList()) {
+                writeFile(
+                        Path.of(entry.getName()).getFileName().toString(),
+                        jar.getInputStream(entry).readAllBytes());
+            }
+        }
+    }
+}
