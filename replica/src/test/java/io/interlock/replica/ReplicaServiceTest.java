@@ -1,0 +1,234 @@
+package io.interlock.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.archive.Archive;
+import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Rejection;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.Submission;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.api.Token;
+import io.interlock.core.api.Tokens;
+import io.interlock.core.api.User;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.protocol.codec.ModelCodec;
+import io.interlock.replica.ReplicaService.Consistency;
+import io.interlock.replica.simulation.SimulatedReplica;
+import io.interlock.replica.simulation.SimulatedReplicaGroup;
+import io.interlock.replication.ReplicationStatus;
+import io.interlock.transport.simulation.SimulatedWorld;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Three simulated replicas without gateways, so every reading is unknown and every close is a logged refusal. */
+class ReplicaServiceTest {
+    private static final ModelDefinition MODEL = new TestNetworkBuilder()
+            .addSource("G", "bus")
+            .addBreaker("Q0", "bus", "bay", Position.OPEN)
+            .buildDefinition();
+
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private final SimulatedReplicaGroup group = new SimulatedReplicaGroup(world, 3, MODEL, RuleModes.DEFAULTS);
+    private SimulatedReplica leader;
+    private SimulatedReplica follower;
+
+    @BeforeEach
+    void waitUntilReady() {
+        group.waitUntil("ready replicas", group::areAllReady);
+        leader = group.getLeader();
+        follower = group.getFollowers().getFirst();
+    }
+
+    @Test
+    void replaysARetryOnAnyReplicaAndRejectsAnotherBodyWithTheSameKey() {
+        Decision first = decideCommand(follower, "alice", "key", Action.CLOSE);
+
+        assertThat(first.replayed()).isFalse();
+        assertThat(decideCommand(leader, "alice", "key", Action.CLOSE)).isEqualTo(first.markReplayed());
+        group.waitUntil("an archived receipt", () -> leader.getArchive().findReceipt("alice", "key") != null);
+        assertThat(decideCommand(leader, "bob", "key", Action.CLOSE).decisionId())
+                .isNotEqualTo(first.decisionId());
+        assertThat(decideCommand(follower, "alice", "key", Action.CLOSE)).isEqualTo(first.markReplayed());
+        assertRejected(submitCommand(follower, "alice", "key", Action.OPEN), Rejection.Kind.CONFLICT);
+    }
+
+    @Test
+    void rebuiltReplicaHasTheCompactedDecisionsWhenItBecomesReady() {
+        List<Decision> decisions = IntStream.range(0, 500)
+                .mapToObj(index -> decideCommand(leader, "alice", "key" + index, Action.CLOSE))
+                .toList();
+
+        follower.cutPower();
+        follower.wipeDisk();
+        follower.start();
+        group.waitUntil("a rebuilt replica", follower::isReady);
+
+        assertThat(follower.getArchive().findDecision(decisions.getFirst().decisionId()))
+                .isEqualTo(decisions.getFirst());
+        assertThat(group.awaitResult(follower.getService().queryArchive(Archive::verifyHashChain)))
+                .isEqualTo(group.awaitResult(leader.getService().queryArchive(Archive::verifyHashChain)));
+    }
+
+    @Test
+    void repeatsOnlyRequestsWithAKeyAtTheNextLeader() {
+        group.runOnCommit(entry -> entry.content() instanceof EntryContent.Answer, SimulatedReplica::cutPower);
+
+        CompletableFuture<Resource> withoutKey =
+                submitRequest(follower, "alice", new Request.AddTag(null, TagKind.HOLD, null, "bay", null, "work"));
+        CompletableFuture<Resource> withKey = submitCommand(follower, "alice", "key", Action.CLOSE);
+
+        assertFailed(withoutKey, ServiceException.Kind.UNAVAILABLE);
+        assertThat(group.awaitResult(withKey)).isInstanceOf(Decision.class);
+        assertThat(group.awaitResult(
+                        follower.getService().queryState(Consistency.LINEARIZABLE, InterlockState::getTags)))
+                .hasSize(1);
+    }
+
+    @Test
+    void isolatedLeaderNeitherDecidesNorRejectsNorReads() {
+        group.isolateReplica(leader);
+
+        List<CompletableFuture<?>> calls = List.of(
+                submitRequest(leader, "alice", new Request.Dispatch("dispatch", "permit of the next leader")),
+                submitCommand(leader, "alice", "key", Action.CLOSE),
+                leader.getService().findDecision("decision of the next leader"),
+                leader.getService().authenticateToken("token of the next leader"));
+
+        calls.forEach(call -> assertFailed(call, ServiceException.Kind.UNAVAILABLE));
+        assertThat(leader.getService().getStatus().hasQuorum()).isFalse();
+        assertFailed(
+                leader.getService().queryStateCopy(Consistency.RECENT, InterlockState::getVersion),
+                ServiceException.Kind.UNAVAILABLE);
+    }
+
+    @Test
+    void floodingUserIsShedWhileOtherUsersAndBreakerOpeningsPass() {
+        int limit = ReplicaSettings.DEFAULT_MAX_PENDING_REQUESTS_PER_USER;
+        List<CompletableFuture<Resource>> flood = IntStream.rangeClosed(0, limit)
+                .mapToObj(index -> submitCommand(leader, "alice", "key" + index, Action.CLOSE))
+                .toList();
+
+        CompletableFuture<Resource> opening = submitCommand(leader, "alice", "opening", Action.OPEN);
+        decideCommand(leader, "bob", "key", Action.CLOSE);
+
+        assertThat(opening).isCompleted();
+        assertThat(flood.stream().filter(CompletableFuture::isDone).count()).isLessThan(100);
+        assertFailed(flood.getLast(), ServiceException.Kind.OVERLOADED);
+        assertThat(group.awaitResult(flood.get(limit - 1))).isInstanceOf(Decision.class);
+    }
+
+    @Test
+    void newTokenWorksAtOnceOnEveryReplicaUntilItIsRevoked() {
+        Token token = (Token) group.awaitResult(
+                submitRequest(leader, "bob", new Request.IssueOwnToken(null, "laptop", Tokens.hashToken("secret"))));
+        assertThat(group.awaitResult(follower.getService().authenticateToken("secret")))
+                .map(User::name)
+                .contains("bob");
+
+        group.awaitResult(submitRequest(leader, "bob", new Request.RevokeToken(null, token.id())));
+        group.awaitResult(follower.getService().queryState(Consistency.LINEARIZABLE, InterlockState::getVersion));
+
+        assertThat(group.awaitResult(follower.getService().authenticateToken("secret")))
+                .isEmpty();
+    }
+
+    @Test
+    void activatesAValidModelAndRejectsAnInvalidOne() {
+        EncodedModel model = ModelCodec.encodeModel(new TestNetworkBuilder()
+                .addBreaker("Q1", "bus", "bay", Position.OPEN)
+                .buildDefinition());
+
+        assertRejected(
+                submitRequest(
+                        follower, "alice", new Request.ProposeModel(null, new EncodedModel("hash", "AAAA"), "broken")),
+                Rejection.Kind.INVALID);
+        AdminChange change = (AdminChange)
+                group.awaitResult(submitRequest(follower, "alice", new Request.ProposeModel(null, model, "new bay")));
+        group.awaitResult(submitRequest(leader, "bob", new Request.ApproveChange(null, change.id(), null)));
+
+        assertThat(group.awaitResult(follower.getService()
+                        .queryStateCopy(Consistency.LINEARIZABLE, InterlockState::getEncodedModel)))
+                .isEqualTo(model);
+    }
+
+    @Test
+    void unexpectedExceptionWhileDecidingFailsOnlyThatRequest() {
+        CompletableFuture<Resource> earlier = submitCommand(leader, "alice", "earlier", Action.CLOSE);
+        CompletableFuture<Resource> malformed =
+                submitRequest(leader, "alice", new Request.ProposeChange(null, null, "no action"));
+        CompletableFuture<Resource> later = submitCommand(leader, "alice", "later", Action.CLOSE);
+
+        assertFailed(malformed, ServiceException.Kind.UNAVAILABLE);
+        assertThat(((Decision) group.awaitResult(later)).networkVersion())
+                .isEqualTo(((Decision) group.awaitResult(earlier)).networkVersion() + 1);
+        assertThat(leader.getCount("interlock.sequencer.errors")).isOne();
+    }
+
+    @Test
+    void replacesAMemberAndTransfersLeadershipThroughAFollower() {
+        SimulatedReplica replacement = group.addMachine("r4");
+        replacement.start();
+
+        group.awaitResult(follower.getService().addMember("r4", SimulatedReplica.formatPeerAddress("r4")));
+        group.waitUntil("a ready replacement", replacement::isReady);
+        assertRejected(follower.getService().removeMember(leader.getId()), Rejection.Kind.INVALID);
+        group.awaitResult(follower.getService().transferLeadership());
+        group.waitUntil(
+                "another leader",
+                () -> group.areAllReady()
+                        && group.findLeader()
+                                .filter(next -> !next.equals(leader))
+                                .isPresent());
+        group.awaitResult(follower.getService().removeMember(leader.getId()));
+
+        decideCommand(replacement, "alice", "key", Action.CLOSE);
+        assertThat(replacement.getService().getStatus().members())
+                .extracting(ReplicationStatus.Member::replicaId)
+                .hasSize(3)
+                .doesNotContain(leader.getId());
+    }
+
+    private CompletableFuture<Resource> submitRequest(SimulatedReplica replica, String user, Request request) {
+        return replica.getService().submitRequest(new Submission(user, request));
+    }
+
+    private CompletableFuture<Resource> submitCommand(
+            SimulatedReplica replica, String user, String requestId, Action action) {
+        return submitRequest(replica, user, new Request.Command(requestId, "Q0", action, false, null, false));
+    }
+
+    private Decision decideCommand(SimulatedReplica replica, String user, String requestId, Action action) {
+        return (Decision) group.awaitResult(submitCommand(replica, user, requestId, action));
+    }
+
+    private void assertRejected(CompletableFuture<?> call, Rejection.Kind expectedKind) {
+        assertThatThrownBy(() -> group.awaitResult(call))
+                .cause()
+                .isInstanceOfSatisfying(
+                        RejectedException.class,
+                        error -> assertThat(error.getRejection().kind()).isEqualTo(expectedKind));
+    }
+
+    private void assertFailed(CompletableFuture<?> call, ServiceException.Kind expectedKind) {
+        assertThatThrownBy(() -> group.awaitResult(call))
+                .cause()
+                .isInstanceOfSatisfying(
+                        ServiceException.class,
+                        error -> assertThat(error.getKind()).isEqualTo(expectedKind));
+    }
+}

@@ -1,0 +1,96 @@
+package io.interlock.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.RuleMode;
+import io.interlock.core.rules.RuleModes;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the cluster under seeded random faults. {@code -Dsimulation.firstSeed=N -Dsimulation.seedCount=1} reproduces one
+ * seed with its log.
+ */
+class RandomFaultSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
+    private static final int SEED_COUNT = Integer.getInteger(
+            "simulation.seedCount", Math.min(500, 100 * Runtime.getRuntime().availableProcessors()));
+
+    private final Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+    private final Level originalLevel = rootLogger.getLevel();
+
+    @BeforeEach
+    void silenceLog() {
+        rootLogger.setLevel(SEED_COUNT == 1 ? originalLevel : Level.OFF);
+    }
+
+    @AfterEach
+    void restoreLogLevel() {
+        rootLogger.setLevel(originalLevel);
+    }
+
+    @Test
+    void keepsEveryPromiseAndResumesAfterHealing() {
+        Map<Long, Throwable> failureBySeed = Collections.synchronizedMap(new TreeMap<>());
+        List<SimulationRun.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> {
+                    try {
+                        return Stream.of(SimulationRun.runSeed(seed, RuleModes.DEFAULTS));
+                    } catch (AssertionError | RuntimeException e) {
+                        failureBySeed.put(seed, e);
+                        return Stream.empty();
+                    }
+                })
+                .toList();
+
+        failureBySeed.forEach((seed, error) ->
+                System.out.println("Seed " + seed + ": " + error.toString().replace('\n', ' ')));
+        if (!failureBySeed.isEmpty()) {
+            throw new AssertionError(
+                    "Failed seeds: " + failureBySeed.keySet(),
+                    failureBySeed.values().iterator().next());
+        }
+        long executedCommandCount = summaries.stream()
+                .mapToLong(SimulationRun.Summary::executedCommandCount)
+                .sum();
+        System.out.printf(
+                "%d seeds: %d terms, %d decisions, %d executed commands%n",
+                SEED_COUNT,
+                summaries.stream().mapToLong(SimulationRun.Summary::termCount).sum(),
+                summaries.stream()
+                        .mapToLong(SimulationRun.Summary::decisionCount)
+                        .sum(),
+                executedCommandCount);
+        assertThat(executedCommandCount).isGreaterThan(5L * (SEED_COUNT - 1));
+    }
+
+    @Test
+    void repeatsTheExecutionOfASeed() {
+        for (long seed = 2; seed <= 4; seed++) {
+            assertThat(SimulationRun.runSeed(seed, RuleModes.DEFAULTS))
+                    .isEqualTo(SimulationRun.runSeed(seed, RuleModes.DEFAULTS));
+        }
+    }
+
+    @Test
+    void reportsAnAccidentWhenARuleIsNotChecked() {
+        RuleModes rules = RuleModes.of(Map.of(ReasonCode.UNSYNCHRONIZED_PARALLEL, RuleMode.DO_NOT_CHECK));
+
+        assertThatThrownBy(() -> LongStream.range(1, 10).forEach(seed -> SimulationRun.runSeed(seed, rules)))
+                .hasMessageContaining("AccidentOccurred");
+    }
+}

@@ -1,0 +1,293 @@
+package io.interlock.systemtests.simulation;
+
+import static io.interlock.core.model.Action.CLOSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.Submission;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.LogEntry;
+import io.interlock.protocol.simulator.ControlMessages.Indication;
+import io.interlock.replica.ReplicaService;
+import io.interlock.replica.simulation.SimulatedReplica;
+import io.interlock.replica.simulation.SimulatedReplicaGroup;
+import io.interlock.simulator.recording.FieldEvent;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Executions that each break a simpler design. The promise checkers of the cluster run throughout. */
+class ScriptedExecutionTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 5, RuleModes.DEFAULTS);
+    private final SimulatedReplicaGroup group = cluster.group;
+    private int requestCount;
+
+    @Test
+    void failoverExpiresNoPermitAndNoReading() {
+        String permitId = submitClose("A.SPARE", false).permitId();
+        int linkEventCount = cluster.log.listChanges(StationLink.class).size();
+
+        group.getLeader().getProcess().kill();
+        cluster.runForMs(1_000);
+        group.getLeader().getProcess().pause();
+        cluster.getGatewayProcess("g1").kill();
+        cluster.runForMs(25_000);
+
+        assertThat(cluster.log.listChanges(StationLink.class).stream().skip(linkEventCount))
+                .allMatch(link -> link.status() == StationLink.Status.FRESH);
+        assertThat(dispatchPermit(permitId).outcome()).isEqualTo(Outcome.DISPATCHED);
+    }
+
+    @Test
+    void permitExpiresInRealTimeWhileAllReplicasArePaused() {
+        String permitId = submitClose("A.SPARE", false).permitId();
+        CompletableFuture<Resource> queuedDispatch = group.getLeader()
+                .getService()
+                .submitRequest(new Submission("alice", new Request.Dispatch("queued", permitId)));
+
+        group.getReplicas().forEach(replica -> replica.getProcess().pause());
+        cluster.runForMs(30_100);
+        group.getReplicas().forEach(replica -> replica.getProcess().resume());
+        cluster.waitUntilHealthy();
+
+        assertThat(queuedDispatch).isCompletedExceptionally();
+        assertRefused(dispatchPermit(permitId), ReasonCode.PERMIT_EXPIRED);
+    }
+
+    @Test
+    void changeThatTheDeadLeaderDidNotCommitReachesItsSuccessor() {
+        SimulatedReplica firstLeader = group.getLeader();
+        group.runOnAppend(
+                entry -> entry.content() instanceof EntryContent.Telemetry telemetry
+                        && telemetry.reports().stream()
+                                .anyMatch(report -> !report.changes().isEmpty()),
+                SimulatedReplica::cutPower);
+
+        cluster.moveDevice("A.SPARE", Indication.CLOSED);
+        cluster.runForMs(3_000);
+
+        assertThat(firstLeader.getProcess().isAlive()).isFalse();
+        assertRefused(submitClose("A.SPARE", false), ReasonCode.ALREADY_IN_POSITION);
+    }
+
+    @Test
+    void gapChangesSectionVersionsUnlessTheOtherGatewayCoveredIt() {
+        String coveredPermitId = submitClose("A.PROBE", false).permitId();
+        String bridgedPermitId = submitClose("B.PROBE", false).permitId();
+        cluster.world.partition("A", "g1");
+        cluster.dropStationLinks("A", "g1");
+        SimulatedCluster.GATEWAYS.forEach(gateway -> cluster.world.partition("B", gateway));
+        cluster.dropStationLinks("B", null);
+
+        for (Indication position : List.of(Indication.BAD_QUALITY, Indication.OPEN)) {
+            cluster.runForMs(50);
+            cluster.moveDevice("A.Q8", position);
+            cluster.moveDevice("B.Q8", position);
+        }
+        cluster.runForMs(50);
+        cluster.world.heal();
+        cluster.runForMs(3_000);
+
+        assertThat(dispatchPermit(coveredPermitId).outcome()).isEqualTo(Outcome.DISPATCHED);
+        assertRefused(dispatchPermit(bridgedPermitId), ReasonCode.SECTION_CHANGED);
+    }
+
+    @Test
+    void leaderThatJumpsAndCommitsNothingLeavesNoWatermarkInTheFuture() {
+        List<SimulatedReplica> isolatedLeaders = new ArrayList<>();
+        group.runOnAppend(entry -> entry.content().equals(new EntryContent.NewTerm(true)), leader -> {
+            group.isolateReplica(leader);
+            isolatedLeaders.add(leader);
+        });
+        restartAllReplicas();
+        group.waitUntil("a jump", () -> !isolatedLeaders.isEmpty());
+        cluster.runForMs(500);
+        isolatedLeaders.getFirst().cutPower();
+        isolatedLeaders.getFirst().wipeDisk();
+        cluster.world.heal();
+        group.waitUntil("a new leader", cluster::hasFreshLeader);
+
+        cluster.impairStation("A", true, 0);
+        cluster.runForMs(2_010);
+
+        assertRefused(submitClose("A.SPARE", false), ReasonCode.POSITION_UNKNOWN);
+    }
+
+    @Test
+    void boundOlderThanTheLastLoggedTermCountsAsNone() {
+        String permitId = submitClose("A.SPARE", false).permitId();
+        cluster.runForMs(500);
+        group.runOnCommit(entry -> entry.content() instanceof EntryContent.NewTerm, SimulatedReplica::cutPower);
+
+        group.getLeader().cutPower();
+        cluster.runForMs(3_000);
+
+        assertRefused(dispatchPermit(permitId), ReasonCode.PERMIT_EXPIRED);
+    }
+
+    @Test
+    void jumpOfLogTimeDoesNotEndACommandInTheField() {
+        String permitId = submitClose("A.Q9", true).permitId();
+        cluster.runForMs(100);
+
+        for (int jumpCount = 0; jumpCount < 2; jumpCount++) {
+            restartAllReplicas();
+            cluster.waitUntilHealthy();
+        }
+
+        assertThat(cluster.field.getDeviceState("A.Q9").operating()).isTrue();
+        assertThat(getPermitState(permitId)).isEqualTo(PermitState.DISPATCHED);
+        assertThat(submitClose("C.Q8", false).outcome()).isEqualTo(Outcome.REFUSED);
+        cluster.runForMs(18_000);
+        assertThat(getPermitState(permitId)).isEqualTo(PermitState.COMPLETED);
+    }
+
+    @Test
+    void successorDeliversTheDispatchThatTheDeadLeaderOnlyCommitted() {
+        SimulatedReplica follower = group.getFollowers().getFirst();
+        group.runOnCommit(ScriptedExecutionTest::isAnswer, SimulatedReplica::cutPower);
+
+        Decision decision =
+                (Decision) group.awaitResult(follower.getService().submitRequest(createClose("A.SPARE", true)));
+        cluster.runForMs(500);
+
+        assertThat(decision.replayed()).isTrue();
+        assertThat(getPermitState(decision.permitId())).isEqualTo(PermitState.COMPLETED);
+        assertThat(countStartedCommands()).isOne();
+    }
+
+    @Test
+    void stationThatExecutesAndRestartsNeitherRepeatsNorDeniesTheCommand() {
+        cluster.impairStation("A", true, 0);
+        String permitId = submitClose("A.SPARE", true).permitId();
+        cluster.runForMs(200);
+        cluster.moveDevice("A.SPARE", Indication.OPEN);
+
+        cluster.restartStation("A", 100);
+        cluster.impairStation("A", false, 0);
+        cluster.runForMs(600);
+        group.getLeader().getProcess().kill();
+        cluster.runForMs(10_000);
+
+        assertThat(countStartedCommands()).isOne();
+        assertThat(getPermitState(permitId)).isEqualTo(PermitState.IN_DOUBT);
+    }
+
+    @Test
+    void dispatchHeldInPausedGatewaysIsNotExecutedLate() {
+        SimulatedCluster.GATEWAYS.forEach(
+                gateway -> cluster.getGatewayProcess(gateway).pause());
+        String permitId = submitClose("A.SPARE", true).permitId();
+
+        cluster.runForMs(2_500);
+        SimulatedCluster.GATEWAYS.forEach(
+                gateway -> cluster.getGatewayProcess(gateway).resume());
+        cluster.runForMs(5_000);
+
+        assertThat(countStartedCommands()).isZero();
+        assertThat(getPermitState(permitId)).isEqualTo(PermitState.FAILED);
+    }
+
+    @Test
+    void restoredBackupRevivesNoPermitAndAllowsForTheForgottenCommand() throws IOException {
+        String permitId = submitClose("A.Q9", false).permitId();
+        ByteArrayOutputStream backup = new ByteArrayOutputStream();
+        group.awaitResult(group.getFollowers().getFirst().getService().createBackup())
+                .writeTo(backup);
+        assertThat(dispatchPermit(permitId).outcome()).isEqualTo(Outcome.DISPATCHED);
+        cluster.runForMs(100);
+
+        for (SimulatedReplica replica : group.getReplicas()) {
+            replica.getProcess().kill();
+            cluster.log.rewindToSnapshot(
+                    replica.restoreBackup(SimulatedReplicaGroup.INCARNATION + 1, backup.toByteArray()));
+        }
+        group.getReplicas().forEach(SimulatedReplica::start);
+        cluster.waitUntilHealthy();
+
+        assertThat(cluster.field.getDeviceState("A.Q9").operating()).isTrue();
+        assertThat(getPermitState(permitId)).isEqualTo(PermitState.VOIDED);
+        assertThat(dispatchPermit(permitId).outcome()).isEqualTo(Outcome.REFUSED);
+        assertRefused(submitClose("C.Q8", false), ReasonCode.EARTH_NOT_ISOLATED);
+        assertThat(submitClose("C.SPARE", true).outcome()).isEqualTo(Outcome.DISPATCHED);
+        group.waitUntil(
+                "a command of the new incarnation",
+                () -> cluster.field.getDeviceState("C.SPARE").closed());
+        assertThat(cluster.log.listChanges(Decision.class))
+                .extracting(Decision::decisionId)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void retryOfAnUncommittedDecisionGetsTheSuccessorsOutcome() {
+        ReplicaService deposedLeader = group.getLeader().getService();
+        Submission submission = createClose("A.TIE", false);
+        group.runOnAppend(ScriptedExecutionTest::isAnswer, group::isolateReplica);
+        List<CompletableFuture<Resource>> attempts =
+                List.of(deposedLeader.submitRequest(submission), deposedLeader.submitRequest(submission));
+        cluster.runForMs(600);
+
+        assertThat(attempts).noneMatch(CompletableFuture::isDone);
+        assertThat(submitClose("B.TIE", false).outcome()).isEqualTo(Outcome.PERMITTED);
+        cluster.world.heal();
+
+        List<Decision> decisions = attempts.stream()
+                .map(attempt -> (Decision) group.awaitResult(attempt))
+                .toList();
+        assertThat(decisions.getFirst().outcome()).isEqualTo(Outcome.REFUSED);
+        assertThat(decisions.getLast()).isEqualTo(decisions.getFirst().markReplayed());
+    }
+
+    private static boolean isAnswer(LogEntry entry) {
+        return entry.content() instanceof EntryContent.Answer;
+    }
+
+    private static void assertRefused(Decision decision, ReasonCode expectedCode) {
+        assertThat(decision.reasons()).extracting(Reason::code).contains(expectedCode);
+    }
+
+    private void restartAllReplicas() {
+        group.getReplicas().forEach(replica -> replica.getProcess().kill());
+        group.getReplicas().forEach(SimulatedReplica::start);
+    }
+
+    private Submission createClose(String device, boolean dispatch) {
+        return new Submission(
+                "alice", new Request.Command("request-" + requestCount++, device, CLOSE, false, null, dispatch));
+    }
+
+    private Decision submitClose(String device, boolean dispatch) {
+        return submitToLeader(createClose(device, dispatch));
+    }
+
+    private Decision dispatchPermit(String permitId) {
+        return submitToLeader(new Submission("alice", new Request.Dispatch("request-" + requestCount++, permitId)));
+    }
+
+    private Decision submitToLeader(Submission submission) {
+        return (Decision) group.awaitResult(group.getLeader().getService().submitRequest(submission));
+    }
+
+    private PermitState getPermitState(String permitId) {
+        return group.awaitResult(group.getLeader().getService().findPermit(permitId))
+                .orElseThrow()
+                .state();
+    }
+
+    private long countStartedCommands() {
+        return cluster.fieldEvents.stream()
+                .filter(FieldEvent.CommandStarted.class::isInstance)
+                .count();
+    }
+}

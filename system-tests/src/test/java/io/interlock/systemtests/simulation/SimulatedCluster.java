@@ -1,0 +1,178 @@
+package io.interlock.systemtests.simulation;
+
+import static io.interlock.core.model.Position.CLOSED;
+import static io.interlock.core.model.Position.OPEN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.gateway.Gateway;
+import io.interlock.gateway.GatewayConfiguration;
+import io.interlock.protocol.simulator.ControlMessages;
+import io.interlock.replica.simulation.SimulatedReplica;
+import io.interlock.replica.simulation.SimulatedReplicaGroup;
+import io.interlock.simulator.SimulatorConfiguration;
+import io.interlock.simulator.grid.Field;
+import io.interlock.simulator.grid.PointCatalog;
+import io.interlock.simulator.link.SimulatorEnvironment;
+import io.interlock.simulator.recording.FieldEvent;
+import io.interlock.simulator.station.ProtobufStationDriver;
+import io.interlock.simulator.station.StationHost;
+import io.interlock.transport.Identity;
+import io.interlock.transport.Network;
+import io.interlock.transport.simulation.SimulatedProcess;
+import io.interlock.transport.simulation.SimulatedWorld;
+import java.nio.IntBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The production replicas, gateways and stations on one seeded clock, network and disk.
+ *
+ * <pre>
+ * Each of A, B and C:  bus--Q0--Q9--+--tapped line L      bus--FEEDER--load      bus--SPARE--(nothing)
+ *                                   +--Q8 (earth), sensor V                      bus--PROBE--(nothing)
+ * Infeeds of one network at A.bus and B.bus.  An island:  A.bus--A.TIE--tie line--B.TIE--generator
+ * </pre>
+ */
+final class SimulatedCluster {
+    static final List<String> STATIONS = List.of("A", "B", "C");
+    static final List<String> GATEWAYS = List.of("g1", "g2");
+    static final ModelDefinition MODEL = createNetwork().buildDefinition();
+
+    private static final String GRID_ADDRESS = "grid:1";
+
+    final SimulatedWorld world;
+    final SimulatedReplicaGroup group;
+    final CommittedLog log;
+    final Field field;
+    final List<FieldEvent> fieldEvents = new ArrayList<>();
+
+    private final List<PromiseChecker> checkers;
+    private final Map<String, SimulatedProcess> processByGateway = new TreeMap<>();
+
+    SimulatedCluster(long seed, int replicaCount, RuleModes rules) {
+        world = new SimulatedWorld(seed);
+        group = new SimulatedReplicaGroup(world, replicaCount, MODEL, rules);
+        checkers = List.of(new FreshnessChecker(), new SingleUseChecker(), new AccidentChecker());
+        log = new CommittedLog(world, group.getInitialSnapshot(), checkers);
+        group.addObserver(log);
+        PointCatalog catalog = new PointCatalog(MODEL);
+        field = new Field(
+                createFieldEnvironment(world.startProcess("grid")),
+                catalog,
+                IntBuffer.allocate(catalog.getPointIds().size()),
+                false);
+        GATEWAYS.forEach(this::startGateway);
+        STATIONS.forEach(this::startStation);
+        waitUntilHealthy();
+    }
+
+    static TestNetworkBuilder createNetwork() {
+        TestNetworkBuilder builder = new TestNetworkBuilder();
+        for (String id : STATIONS) {
+            builder.selectStation(id)
+                    .addBreaker(id + ".Q0", id + ".bus", id + ".bay", OPEN)
+                    .addDisconnector(id + ".Q9", id + ".bay", id + ".line", OPEN)
+                    .addEarthingSwitch(id + ".Q8", id + ".line", OPEN)
+                    .addSensor(id + ".V", id + ".line")
+                    .addBreaker(id + ".FEEDER", id + ".bus", id + ".feeder", CLOSED)
+                    .addLoad(id + ".load", id + ".feeder")
+                    .addBreaker(id + ".SPARE", id + ".bus", id + ".spare", OPEN)
+                    .addBreaker(id + ".PROBE", id + ".bus", id + ".probe", OPEN);
+        }
+        return builder.selectStation("A")
+                .addSource("A.infeed", "A.bus", "north")
+                .addBreaker("A.TIE", "A.bus", "A.tie", OPEN)
+                .selectStation("B")
+                .addSource("B.infeed", "B.bus", "north")
+                .addSource("generator", "B.island")
+                .addBreaker("B.TIE", "B.island", "B.tie", OPEN)
+                .addLine("tie", "A.tie", "B.tie")
+                .addLine("L", "A.line", "B.line", "C.line");
+    }
+
+    void runForMs(long durationMs) {
+        world.runFor(MILLISECONDS.toNanos(durationMs));
+    }
+
+    void waitUntilHealthy() {
+        group.waitUntil("all replicas ready and all stations fresh", () -> group.areAllReady() && hasFreshLeader());
+    }
+
+    boolean hasFreshLeader() {
+        return group.findLeader()
+                .map(leader -> leader.getService().getStatus())
+                .filter(status ->
+                        status.term() == log.getState().getTerm() && status.freshStationCount() == STATIONS.size())
+                .isPresent();
+    }
+
+    SimulatedProcess getGatewayProcess(String gatewayId) {
+        return processByGateway.get(gatewayId);
+    }
+
+    /** Starts the gateway, unless it is running. */
+    void startGateway(String gatewayId) {
+        if (processByGateway.containsKey(gatewayId)
+                && getGatewayProcess(gatewayId).isAlive()) {
+            return;
+        }
+        SimulatedProcess process = world.startProcess(gatewayId);
+        processByGateway.put(gatewayId, process);
+        Map<String, String> replicas = group.getReplicas().stream()
+                .collect(Collectors.toMap(SimulatedReplica::getId, SimulatedReplica::getGatewayAddress));
+        Gateway.start(
+                GatewayConfiguration.of(gatewayId, Path.of(""), gatewayId + ":1", replicas),
+                process,
+                process.createNetwork(new Identity(Identity.Role.GATEWAY, gatewayId)),
+                world.createRandom());
+    }
+
+    /** Moves a device without a command, as a protection trip or a local operation does. */
+    void moveDevice(String device, ControlMessages.Indication position) {
+        var unused = field.updateDevice(device, new ControlMessages.DeviceUpdate(position, null, null));
+    }
+
+    void impairStation(String station, boolean isSilent, int lagMs) {
+        var unused = field.updateStation(station, new ControlMessages.StationUpdate(isSilent, lagMs));
+    }
+
+    void restartStation(String station, int downtimeMs) {
+        var unused = field.restartStation(station, downtimeMs);
+    }
+
+    /** Closes the link to {@code gatewayId}, or both links if that is null. */
+    void dropStationLinks(String station, String gatewayId) {
+        var unused = field.dropLinks(station, gatewayId);
+    }
+
+    private void startStation(String stationId) {
+        SimulatedProcess process = world.startProcess(stationId);
+        Network network = process.createNetwork(new Identity(Identity.Role.STATION, stationId));
+        List<SimulatorConfiguration.Gateway> gateways = GATEWAYS.stream()
+                .map(id -> new SimulatorConfiguration.Gateway(id, id + ":1"))
+                .toList();
+        StationHost.start(
+                createFieldEnvironment(process),
+                List.of(stationId),
+                station -> new ProtobufStationDriver(station, network, gateways));
+    }
+
+    private SimulatorEnvironment createFieldEnvironment(SimulatedProcess process) {
+        return new SimulatorEnvironment(
+                process,
+                process.createNetwork(SimulatorConfiguration.IDENTITY),
+                GRID_ADDRESS,
+                world.createRandom(),
+                event -> {
+                    fieldEvents.add(event);
+                    log.runCheck(() -> checkers.forEach(checker -> checker.checkFieldEvent(event, world.getTimeNs())));
+                });
+    }
+}

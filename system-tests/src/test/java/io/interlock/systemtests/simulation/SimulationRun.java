@@ -1,0 +1,110 @@
+package io.interlock.systemtests.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.archive.Archive;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Receipt;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Submission;
+import io.interlock.core.model.Action;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.core.state.log.LogEntry;
+import io.interlock.protocol.simulator.ControlMessages;
+import io.interlock.replica.simulation.SimulatedReplica;
+import io.interlock.simulator.recording.FieldEvent;
+import java.util.List;
+import java.util.function.Function;
+
+/** One seed: load under faults, then a liveness phase in which the healed cluster must do its main job. */
+final class SimulationRun {
+    private SimulationRun() {}
+
+    /** What a run did. Equal seeds must give equal summaries. */
+    record Summary(
+            long eventCount, String archiveHash, long termCount, long decisionCount, long executedCommandCount) {}
+
+    static Summary runSeed(long seed, RuleModes rules) {
+        SimulatedCluster cluster = new SimulatedCluster(seed, seed % 4 == 0 ? 5 : 3, rules);
+        cluster.field.updateSettings(new ControlMessages.Settings(0, seed % 3 == 0 ? 50 : 5));
+        SimulatedOperators operators = new SimulatedOperators(cluster);
+        FaultInjector faults = new FaultInjector(cluster);
+        // Some runs outlast the lifetime of a permit.
+        cluster.runForMs(seed % 10 == 1 ? 50_000 : 15_000);
+        faults.repairAllFaults();
+        checkLiveness(cluster);
+        operators.stop();
+        cluster.runForMs(1_000);
+        cluster.waitUntilHealthy();
+        String archiveHash = checkArchives(cluster);
+        assertThat(cluster.world.getFrameErrors()).isEmpty();
+        return new Summary(
+                cluster.world.getEventCount(),
+                archiveHash,
+                cluster.log.getEntries().stream()
+                        .mapToLong(LogEntry::term)
+                        .distinct()
+                        .count(),
+                cluster.log.listChanges(Decision.class).size(),
+                cluster.fieldEvents.stream()
+                        .filter(FieldEvent.CommandExecuted.class::isInstance)
+                        .count());
+    }
+
+    /** Requires that a close, which needs fresh readings, moves a device in every station within 5 s of healing. */
+    private static void checkLiveness(SimulatedCluster cluster) {
+        List<String> devices = SimulatedCluster.STATIONS.stream()
+                .map(station -> station + ".PROBE")
+                .toList();
+        // For 2 s, a command may go to a station epoch that a fault has ended, and is then rightly IN_DOUBT.
+        cluster.world.schedule(SECONDS.toNanos(2), () -> devices.forEach(device -> retryClose(cluster, device, 0)));
+        cluster.group.waitUntil(
+                "a device closed in every station",
+                () -> devices.stream()
+                        .allMatch(device -> cluster.field.getDeviceState(device).closed()));
+    }
+
+    private static void retryClose(SimulatedCluster cluster, String device, int attemptIndex) {
+        if (!cluster.field.getDeviceState(device).closed()) {
+            List<SimulatedReplica> replicas = cluster.group.getReplicas();
+            Request request = new Request.Command(device + attemptIndex, device, Action.CLOSE, false, null, true);
+            var unused = replicas.get(attemptIndex % replicas.size())
+                    .getService()
+                    .submitRequest(new Submission("alice", request));
+            cluster.world.schedule(MILLISECONDS.toNanos(50), () -> retryClose(cluster, device, attemptIndex + 1));
+        }
+    }
+
+    /** Requires every committed reply in every archive, and equal hash chains. Returns the last hash. */
+    private static String checkArchives(SimulatedCluster cluster) {
+        List<SimulatedReplica> replicas = cluster.group.getReplicas();
+        List<Receipt> receipts = List.copyOf(cluster.log.getReceipts());
+        for (SimulatedReplica replica : replicas) {
+            Archive archive = cluster.group.awaitResult(replica.getService().queryArchive(Function.identity()));
+            for (Receipt receipt : receipts) {
+                Submission submission = receipt.submission();
+                assertThat(archive.findReceipt(
+                                submission.user(), submission.request().requestId()))
+                        .as("the archive of %s", replica.getId())
+                        .isEqualTo(receipt);
+            }
+            assertThat(replica.getCount("interlock.verification.mismatches")).isZero();
+            assertThat(replica.getCount("interlock.sequencer.errors")).isZero();
+        }
+        cluster.group.waitUntil(
+                "archives of equal length",
+                () -> replicas.stream()
+                                .map(replica -> replica.getArchive().getLastVersion())
+                                .distinct()
+                                .count()
+                        == 1);
+        List<String> hashes = replicas.stream()
+                .map(replica -> replica.getArchive().verifyHashChain())
+                .distinct()
+                .toList();
+        assertThat(hashes).hasSize(1);
+        return hashes.getFirst();
+    }
+}
