@@ -1,13 +1,53 @@
 package io.interlock.core.schedule;
 
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.rules.Reason;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.topology.Command;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Checks a schedule cumulatively. */
-@SuppressWarnings({"DoNotCallSuggester", "UnusedVariable"})
 public final class ScheduleChecker {
     private ScheduleChecker() {}
 
+    /** Checks each step after all earlier ones, up to the first refusal. {@code state} is not changed. */
     public static ScheduleReport checkSchedule(InterlockState state, Schedule schedule) {
-        throw new UnsupportedOperationException("not implemented yet");
+        List<ScheduleStep> steps = schedule.steps();
+        if (steps.isEmpty() || steps.size() > Schedule.MAX_STEP_COUNT) {
+            throw RejectedException.createInvalid(
+                    "The schedule has " + steps.size() + " steps; expected 1 to " + Schedule.MAX_STEP_COUNT);
+        }
+        Study study = new Study(state);
+        List<Command> commands = resolveSteps(study, steps);
+        List<ScheduleReport.StepResult> results = new ArrayList<>();
+        for (Command command : commands) {
+            int number = results.size() + 1;
+            List<Reason> reasons = study.executeCommand(command);
+            String station = state.getModel().getSwitch(command.device()).station();
+            results.add(new ScheduleReport.StepResult(
+                    number,
+                    steps.get(number - 1),
+                    station,
+                    reasons.isEmpty() ? Outcome.PERMITTED : Outcome.REFUSED,
+                    reasons));
+            if (!reasons.isEmpty()) {
+                return new ScheduleReport(state.getVersion(), false, number, List.copyOf(results));
+            }
+        }
+        return new ScheduleReport(state.getVersion(), true, null, List.copyOf(results));
+    }
+
+    private static List<Command> resolveSteps(Study study, List<ScheduleStep> steps) {
+        List<Command> commands = new ArrayList<>();
+        for (ScheduleStep step : steps) {
+            try {
+                commands.add(study.resolveStep(step));
+            } catch (RejectedException e) {
+                throw RejectedException.createInvalid("Step " + (commands.size() + 1) + ": " + e.getMessage());
+            }
+        }
+        return commands;
     }
 }

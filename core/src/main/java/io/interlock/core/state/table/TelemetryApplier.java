@@ -98,11 +98,13 @@ final class TelemetryApplier {
         }
     }
 
+    /** A permit of an earlier incarnation does not explain a pending command: a lost entry may have sent another. */
     private List<String> findPendingDevices(Snapshot snapshot, StationStream previous) {
         return snapshot.pendingDevices().stream()
                 .filter(device -> previous.pendingDevices().contains(device)
-                        || permits.getPermitsInField(model.getPoints().requireIndex(device))
-                                .isEmpty())
+                        || permits.getPermitsInField(model.getPoints().requireIndex(device)).stream()
+                                .noneMatch(tracked ->
+                                        tracked.getDelivery().command().incarnation() == snapshot.incarnation()))
                 .toList();
     }
 

@@ -1,0 +1,140 @@
+package io.interlock.core.schedule;
+
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.topology.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * A plan under construction. A step is added only if the checker permits it after all earlier steps, so the planning
+ * heuristics cannot produce an unsafe plan. A method that returns false has recorded the obstacle.
+ */
+final class PlanBuilder {
+    private final long networkVersion;
+    private final GridModel model;
+    private final Study study;
+    private final NodeGraph graph;
+    private final List<Command> commands = new ArrayList<>();
+    private final List<String> notes = new ArrayList<>();
+    private String obstacle = "";
+    private List<Reason> reasons = List.of();
+
+    PlanBuilder(InterlockState state) {
+        networkVersion = state.getVersion();
+        model = state.getModel();
+        study = new Study(state);
+        graph = study.getGraph();
+    }
+
+    GridModel getModel() {
+        return model;
+    }
+
+    NodeGraph getGraph() {
+        return graph;
+    }
+
+    /** Adds a step unless {@code device} is in position already. A close synchronizes if only that is permitted. */
+    boolean moveDevice(int device, Action action) {
+        if (graph.isInPosition(device, action)) {
+            return true;
+        }
+        boolean canSynchronize =
+                action == Action.CLOSE && model.getSwitch(device).synchroCheck();
+        return addCommand(new Command(device, action, false))
+                || (canSynchronize && addCommand(new Command(device, action, true)));
+    }
+
+    /** Moves {@code devices} in order, up to the first that is refused. */
+    boolean moveDevices(IntStream devices, Action action) {
+        // The stream may read positions, so it is consumed before any device moves.
+        for (int device : devices.toArray()) {
+            if (!moveDevice(device, action)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Runs {@code sequence}, and removes its steps if it fails. */
+    boolean trySequence(BooleanSupplier sequence) {
+        int stepCount = commands.size();
+        if (sequence.getAsBoolean()) {
+            return true;
+        }
+        while (commands.size() > stepCount) {
+            Command command = commands.removeLast();
+            study.setPosition(command.device(), !command.isClose());
+        }
+        return false;
+    }
+
+    /** Runs {@code fallback} if {@code preferred} fails. If both fail, the obstacle is that of {@code preferred}. */
+    boolean tryAlternatives(BooleanSupplier preferred, BooleanSupplier fallback) {
+        if (trySequence(preferred)) {
+            return true;
+        }
+        String firstObstacle = obstacle;
+        List<Reason> firstReasons = reasons;
+        boolean isSuccessful = trySequence(fallback);
+        obstacle = firstObstacle;
+        reasons = firstReasons;
+        return isSuccessful;
+    }
+
+    /** Runs a sequence that the goal does not require, and adds a note if {@code device} must stay open. */
+    void tryOptionalSequence(int device, BooleanSupplier sequence) {
+        if (!trySequence(sequence)) {
+            addNote("The " + model.describePoint(device) + " stays open. " + obstacle);
+        }
+    }
+
+    void addNote(String note) {
+        notes.add(note);
+    }
+
+    /** Records an obstacle that is not a refusal, and returns false. */
+    boolean reportObstacle(String description) {
+        obstacle = description;
+        reasons = List.of();
+        return false;
+    }
+
+    Plan buildPlan(boolean isFeasible) {
+        return isFeasible
+                ? new Plan(
+                        networkVersion,
+                        true,
+                        commands.stream().map(this::createStep).toList(),
+                        null,
+                        List.of(),
+                        List.copyOf(notes))
+                : new Plan(networkVersion, false, List.of(), obstacle, reasons, List.of());
+    }
+
+    private boolean addCommand(Command command) {
+        reasons = study.executeCommand(command);
+        if (!reasons.isEmpty()) {
+            obstacle = reasons.getFirst().message();
+            return false;
+        }
+        if (!graph.isInPosition(command.device(), command.action())) {
+            return reportObstacle("The position of " + model.describePoint(command.device())
+                    + " is uncertain, so its opening could not be confirmed.");
+        }
+        commands.add(command);
+        return true;
+    }
+
+    private ScheduleStep createStep(Command command) {
+        String verb = command.synchronize() ? "Synchronize and close " : "Close ";
+        String note = (command.isClose() ? verb : "Open ") + model.describePoint(command.device());
+        return new ScheduleStep(
+                model.getPoints().getId(command.device()), command.action(), command.synchronize(), note);
+    }
+}

@@ -1,0 +1,88 @@
+package io.interlock.core.state;
+
+import static io.interlock.core.api.Rejection.Kind.INVALID;
+import static io.interlock.core.model.Action.CLOSE;
+import static io.interlock.core.model.Action.OPEN;
+import static io.interlock.core.state.StateFixtures.assertAccepted;
+import static io.interlock.core.state.StateFixtures.assertRefused;
+import static io.interlock.core.state.StateFixtures.assertRejected;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.telemetry.TelemetryBatch;
+import io.interlock.core.topology.Reading;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LogValidityTest {
+    private final TestInterlock interlock = StateFixtures.createInterlock();
+
+    @Test
+    void appliesAnEntryOnlyInItsTermAndOnItsPredecessor() {
+        InterlockState replica = interlock.getState().copy();
+        Decision decision = interlock.requestAndDispatch("tie1", CLOSE);
+        LogEntry entry = interlock.getLastEntry();
+        assertThat(decision.networkVersion()).isEqualTo(replica.getVersion());
+        assertThat(replica.applyEntry(entry, entry.term() + 1).applied()).isFalse();
+        assertThat(replica.getOutstandingPermits()).isEmpty();
+        assertThat(replica.applyEntry(entry, entry.term()).fieldCommands()).hasSize(1);
+        assertThat(replica.applyEntry(entry, entry.term()).applied()).isFalse();
+    }
+
+    @Test
+    void detectsADecisionThatDoesNotFollowFromItsState() {
+        InterlockState predecessor = interlock.getState().copy();
+        interlock.requestPermit("alice", "tie1", CLOSE);
+        LogEntry entry = interlock.getLastEntry();
+        LogEntry late =
+                new LogEntry(entry.term(), entry.predecessorVersion(), entry.logTimeMs() + 2_001, 0, entry.content());
+        assertThat(DecisionVerifier.findMismatch(predecessor, late)).contains("staleness");
+
+        TestInterlock other = StateFixtures.createInterlock();
+        other.requestPermit("bob", "tie2", CLOSE);
+        LogEntry conflicting =
+                new LogEntry(entry.term(), other.getState().getVersion(), entry.logTimeMs(), 0, entry.content());
+        assertThat(DecisionVerifier.findMismatch(other.getState(), conflicting)).contains("UNSYNCHRONIZED_PARALLEL");
+    }
+
+    @Test
+    void restoresIntoANewIncarnation() {
+        Decision issued = interlock.requestPermit("alice", "tie1", CLOSE);
+        Decision dispatched = interlock.requestAndDispatch("c.Q0", CLOSE);
+        interlock.submitRequest(
+                "alice",
+                new Request.RequestOverride(
+                        null, interlock.requestPermit("alice", "feeder", OPEN).decisionId(), "test"));
+        StationReport unfenced = interlock.createSnapshotReport("A");
+        assertRejected(
+                INVALID,
+                "incarnation",
+                () -> interlock.getDecider().decideRestore(new EntryContent.Restore(1, "test")));
+        interlock.getDecider().decideRestore(new EntryContent.Restore(2, "test"));
+
+        assertThat(interlock.getPermitState(issued)).isEqualTo(PermitState.VOIDED);
+        assertThat(interlock.getPermitState(dispatched)).isEqualTo(PermitState.IN_DOUBT);
+        assertThat(interlock.getState().getOverrides()).isEmpty();
+        interlock
+                .getDecider()
+                .decideTelemetry(new TelemetryBatch("g1", List.of(unfenced), List.of("A"), List.of(), false));
+        assertThat(interlock.getReading("tie1").isUnknown()).isTrue();
+
+        // The lost entries had dispatched the permit on tie1.
+        interlock.connectStations();
+        interlock.sendReports(
+                "g1", interlock.createSnapshotReport("A", "tie1"), interlock.createSnapshotReport("C", "c.Q0"));
+        assertThat(interlock.getReading("c.Q0")).isEqualTo(Reading.COMMAND_PENDING);
+        Decision refusal = interlock.requestPermit("bob", "tie2", CLOSE);
+        assertRefused(refusal, ReasonCode.UNSYNCHRONIZED_PARALLEL);
+        assertThat(refusal.decisionId()).startsWith("d-2-");
+        interlock.sendReports("g1", interlock.createSnapshotReport("A"));
+        assertAccepted(interlock.requestPermit("bob", "tie2", CLOSE));
+    }
+}

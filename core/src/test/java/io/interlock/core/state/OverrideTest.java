@@ -1,0 +1,105 @@
+package io.interlock.core.state;
+
+import static io.interlock.core.api.Rejection.Kind.CONFLICT;
+import static io.interlock.core.api.Rejection.Kind.FORBIDDEN;
+import static io.interlock.core.model.Action.CLOSE;
+import static io.interlock.core.model.Action.OPEN;
+import static io.interlock.core.state.StateFixtures.assertAccepted;
+import static io.interlock.core.state.StateFixtures.assertRefused;
+import static io.interlock.core.state.StateFixtures.assertRejected;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.RuleMode;
+import io.interlock.core.telemetry.PointValue;
+import org.junit.jupiter.api.Test;
+
+class OverrideTest {
+    private final TestInterlock interlock = StateFixtures.createInterlock();
+
+    @Test
+    void requiresASecondUserAndCoversOnePermit() {
+        String overrideId = requestOverride(interlock.requestPermit("alice", "feeder", OPEN));
+        assertRefused(openFeeder(overrideId), ReasonCode.LOAD_INTERRUPTION);
+        assertRejected(FORBIDDEN, "second user", () -> approveOverride("alice", overrideId));
+        assertRejected(FORBIDDEN, "authority", () -> approveOverride("viewer", overrideId));
+        approveOverride("bob", overrideId);
+        Decision permit = openFeeder(overrideId);
+        assertThat(permit.notes()).anyMatch(note -> note.contains("requested by alice and approved by bob"));
+        interlock.submitRequest("alice", new Request.CancelPermit(null, permit.permitId()));
+        assertRefused(openFeeder(overrideId), ReasonCode.LOAD_INTERRUPTION);
+    }
+
+    @Test
+    void appliesTheOverrideAgainAtDispatch() {
+        assertAccepted(interlock.dispatchPermit(openFeeder(createApprovedOverride())));
+    }
+
+    @Test
+    void refusesAFurtherLoad() {
+        String overrideId = createApprovedOverride();
+        interlock.changePoint("extension", PointValue.CLOSED);
+        assertRefused(openFeeder(overrideId), ReasonCode.LOAD_INTERRUPTION);
+    }
+
+    @Test
+    void refusesAnotherDevice() {
+        interlock.changePoint("extension", PointValue.CLOSED);
+        assertRefused(
+                interlock.requestPermit("alice", "extension", OPEN, createApprovedOverride()),
+                ReasonCode.LOAD_INTERRUPTION);
+    }
+
+    @Test
+    void refusesARuleThatWasLockedInBetween() {
+        Decision permit = openFeeder(createApprovedOverride());
+        interlock.applyChange(new AdminAction.SetRuleMode(ReasonCode.LOAD_INTERRUPTION, RuleMode.LOCKED, "A", null));
+        assertRefused(interlock.dispatchPermit(permit), ReasonCode.LOAD_INTERRUPTION);
+    }
+
+    @Test
+    void expiresByTimeAndByAJump() {
+        String first = createApprovedOverride();
+        interlock.advanceTime(RuleOverride.LIFETIME_MS);
+        assertRefused(openFeeder(first), ReasonCode.LOAD_INTERRUPTION);
+        createApprovedOverride();
+        interlock.startTerm(31_000);
+        assertThat(interlock.getState().getOverrides()).isEmpty();
+    }
+
+    @Test
+    void rejectsLockedRulesUnknownReadingsAndPermittedDecisions() {
+        assertRejected(CONFLICT, "PERMITTED", () -> requestOverride(interlock.requestPermit("alice", "tie1", CLOSE)));
+        assertRejected(CONFLICT, "is locked", () -> requestOverride(interlock.requestPermit("alice", "tie2", CLOSE)));
+        for (ReasonCode rule : ReasonCode.RULES) {
+            interlock.applyChange(new AdminAction.SetRuleMode(rule, RuleMode.OVERRIDABLE, null, null));
+        }
+        interlock.changePoint("b.Q9", PointValue.BAD_QUALITY);
+        assertRejected(
+                CONFLICT, "unknown reading", () -> requestOverride(interlock.requestPermit("alice", "a.Q8", CLOSE)));
+    }
+
+    private Decision openFeeder(String overrideId) {
+        return interlock.requestPermit("alice", "feeder", OPEN, overrideId);
+    }
+
+    private String createApprovedOverride() {
+        String overrideId = requestOverride(openFeeder(null));
+        approveOverride("bob", overrideId);
+        return overrideId;
+    }
+
+    private String requestOverride(Decision decision) {
+        return ((RuleOverride) interlock.submitRequest(
+                        "alice", new Request.RequestOverride(null, decision.decisionId(), "planned outage")))
+                .id();
+    }
+
+    private void approveOverride(String user, String overrideId) {
+        interlock.submitRequest(user, new Request.ApproveOverride(null, overrideId));
+    }
+}

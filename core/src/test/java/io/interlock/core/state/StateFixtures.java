@@ -1,0 +1,82 @@
+package io.interlock.core.state;
+
+import static io.interlock.core.model.Position.CLOSED;
+import static io.interlock.core.model.Position.OPEN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Rejection;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.ReasonCode;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+/** The network and the assertions that the state machine's tests share. */
+final class StateFixtures {
+    private StateFixtures() {}
+
+    /**
+     * Two islands with a tie, a feeder, an isolated line, and an unconnected station. (x) is open, [x] is closed.
+     *
+     * <pre>
+     * GA - a.bus -(tie1)------------- a.t1 ==== TIE ==== b.t1 -------------(tie2)- b.bus - GB
+     *        |---(a.Q0)--(a.Q9)--- a.spur ==== SPUR ==== b.spur ---(b.Q9)--(b.Q0)---'
+     *        |                  earth (a.Q8), a.VT
+     *        '---[feeder]- load D1 -(extension)- load D2          GC - c.bus -(c.Q0)- c.end
+     * </pre>
+     */
+    static TestNetworkBuilder createNetwork() {
+        return createCoreNetwork()
+                .selectStation("C")
+                .addSource("GC", "c.bus")
+                .addBreaker("c.Q0", "c.bus", "c.end", OPEN);
+    }
+
+    /** Returns stations A and B of {@link #createNetwork}. */
+    static TestNetworkBuilder createCoreNetwork() {
+        return new TestNetworkBuilder()
+                .addSource("GA", "a.bus")
+                .addSynchroCheckBreaker("tie1", "a.bus", "a.t1", OPEN)
+                .addBreaker("feeder", "a.bus", "a.load", CLOSED)
+                .addLoad("D1", "a.load")
+                .addBreaker("extension", "a.load", "a.load2", OPEN)
+                .addLoad("D2", "a.load2")
+                .addBreaker("a.Q0", "a.bus", "a.n1", OPEN)
+                .addDisconnector("a.Q9", "a.n1", "a.spur", OPEN)
+                .addEarthingSwitch("a.Q8", "a.spur", OPEN)
+                .addSensor("a.VT", "a.spur")
+                .selectStation("B")
+                .addSource("GB", "b.bus")
+                .addBreaker("tie2", "b.bus", "b.t1", OPEN)
+                .addBreaker("b.Q0", "b.bus", "b.n1", OPEN)
+                .addDisconnector("b.Q9", "b.n1", "b.spur", OPEN)
+                .addLine("TIE", "a.t1", "b.t1")
+                .addLine("SPUR", "a.spur", "b.spur");
+    }
+
+    static TestInterlock createInterlock() {
+        return new TestInterlock(createNetwork().buildDefinition());
+    }
+
+    static void assertRefused(Decision decision, ReasonCode code) {
+        assertThat(decision.outcome()).isEqualTo(Outcome.REFUSED);
+        assertThat(decision.permit()).isNull();
+        assertThat(decision.reasons()).extracting(Reason::code).contains(code);
+    }
+
+    static void assertAccepted(Decision decision) {
+        assertThat(decision.reasons()).isEmpty();
+        assertThat(decision.outcome()).isNotEqualTo(Outcome.REFUSED);
+    }
+
+    static void assertRejected(Rejection.Kind kind, String messagePart, ThrowingCallable request) {
+        assertThatThrownBy(request)
+                .hasMessageContaining(messagePart)
+                .isInstanceOfSatisfying(
+                        RejectedException.class,
+                        exception -> assertThat(exception.getRejection().kind()).isEqualTo(kind));
+    }
+}

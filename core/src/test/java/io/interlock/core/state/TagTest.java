@@ -1,0 +1,112 @@
+package io.interlock.core.state;
+
+import static io.interlock.core.api.Rejection.Kind.CONFLICT;
+import static io.interlock.core.api.Rejection.Kind.FORBIDDEN;
+import static io.interlock.core.api.Rejection.Kind.INVALID;
+import static io.interlock.core.api.Rejection.Kind.NOT_FOUND;
+import static io.interlock.core.model.Action.CLOSE;
+import static io.interlock.core.model.Action.OPEN;
+import static io.interlock.core.state.StateFixtures.assertAccepted;
+import static io.interlock.core.state.StateFixtures.assertRefused;
+import static io.interlock.core.state.StateFixtures.assertRejected;
+
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.model.Position;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.telemetry.PointValue;
+import org.junit.jupiter.api.Test;
+
+class TagTest {
+    private final TestInterlock interlock = new TestInterlock(StateFixtures.createNetwork()
+            .addBreaker("c.parallel", "c.bus", "c.end", Position.OPEN)
+            .buildDefinition());
+
+    @Test
+    void blocksADeviceUntilTheLastOwnerRemovesTheTag() {
+        Tag tag = tagDevice("tie1");
+        interlock.submitRequest("bob", new Request.JoinTag(null, tag.id()));
+        assertRejected(
+                FORBIDDEN,
+                "not an owner",
+                () -> interlock.submitRequest("chief", new Request.RemoveTag(null, tag.id())));
+        interlock.submitRequest("alice", new Request.RemoveTag(null, tag.id()));
+        interlock.startTerm(100_000_000);
+        interlock.connectStations();
+        assertRefused(interlock.requestPermit("alice", "tie1", CLOSE), ReasonCode.TAGGED);
+        interlock.applyChange(new AdminAction.RemoveTagOwner(tag.id(), "bob"));
+        assertAccepted(interlock.requestPermit("alice", "tie1", CLOSE));
+    }
+
+    @Test
+    void refusesTheDispatchOfAPermitIssuedBeforeTheTag() {
+        Decision onDevice = interlock.requestPermit("bob", "c.Q0", CLOSE);
+        Decision onLine = interlock.requestPermit("bob", "tie1", CLOSE);
+        tagDevice("c.Q0");
+        tagLine(TagKind.HOLD, "TIE");
+        assertRefused(interlock.dispatchPermit(onDevice), ReasonCode.TAGGED);
+        assertRefused(interlock.dispatchPermit(onLine), ReasonCode.TAGGED);
+    }
+
+    @Test
+    void rejectsATagThatADispatchedCommandCouldViolate() {
+        Decision tie = interlock.requestAndDispatch("tie1", CLOSE);
+        assertAccepted(interlock.requestAndDispatch("b.Q9", CLOSE));
+        assertRejected(CONFLICT, tie.permitId(), () -> tagDevice("tie1"));
+        assertRejected(CONFLICT, tie.permitId(), () -> tagLine(TagKind.HOLD, "TIE"));
+        assertRejected(CONFLICT, "b.Q9", () -> tagLine(TagKind.PORTABLE_EARTH, "SPUR"));
+    }
+
+    @Test
+    void forbidsEnergizingAHeldLineFromAnyEnd() {
+        tagLine(TagKind.HOLD, "TIE");
+        tagLine(TagKind.HOLD, "SPUR");
+        assertRefused(interlock.requestPermit("bob", "tie1", CLOSE), ReasonCode.TAGGED);
+        assertRefused(interlock.requestPermit("bob", "tie2", CLOSE), ReasonCode.TAGGED);
+        assertAccepted(interlock.requestAndDispatch("a.Q9", CLOSE));
+        assertRefused(interlock.requestPermit("bob", "a.Q0", CLOSE), ReasonCode.TAGGED);
+        assertAccepted(interlock.requestPermit("bob", "b.Q0", CLOSE));
+    }
+
+    @Test
+    void refusesAnOpeningThatWouldLetADispatchedCloseReenergizeAHeldSection() {
+        interlock.changePoint("c.Q0", PointValue.CLOSED);
+        interlock.submitRequest("alice", new Request.AddTag(null, TagKind.HOLD, null, "c.end", null, "live-line work"));
+        Decision closing = interlock.requestAndDispatch("c.parallel", CLOSE);
+        assertRefused(interlock.requestPermit("bob", "c.Q0", OPEN), ReasonCode.PERMIT_CONFLICT);
+        interlock.executeInField(closing);
+        assertAccepted(interlock.requestPermit("bob", "c.Q0", OPEN));
+    }
+
+    @Test
+    void treatsAPortableEarthAsAClosedEarthingSwitch() {
+        Tag earth = tagLine(TagKind.PORTABLE_EARTH, "SPUR");
+        assertRefused(interlock.requestPermit("bob", "b.Q9", CLOSE), ReasonCode.EARTH_NOT_ISOLATED);
+        interlock.submitRequest("alice", new Request.RemoveTag(null, earth.id()));
+        assertAccepted(interlock.requestPermit("bob", "b.Q9", CLOSE));
+    }
+
+    @Test
+    void rejectsAWrongTargetOrArea() {
+        assertRejected(INVALID, "must name a device", () -> tagLine(TagKind.DO_NOT_OPERATE, "TIE"));
+        assertRejected(NOT_FOUND, "line 'missing'", () -> tagLine(TagKind.HOLD, "missing"));
+        assertRejected(NOT_FOUND, "switch 'a.VT'", () -> tagDevice("a.VT"));
+        assertRejected(
+                FORBIDDEN,
+                "station 'C'",
+                () -> interlock.submitRequest(
+                        "local", new Request.AddTag(null, TagKind.HOLD, null, "c.end", null, "test")));
+    }
+
+    private Tag tagDevice(String device) {
+        return (Tag) interlock.submitRequest(
+                "alice", new Request.AddTag(null, TagKind.DO_NOT_OPERATE, device, null, null, "gas leak"));
+    }
+
+    private Tag tagLine(TagKind kind, String line) {
+        return (Tag) interlock.submitRequest("alice", new Request.AddTag(null, kind, null, null, line, "crew on site"));
+    }
+}
