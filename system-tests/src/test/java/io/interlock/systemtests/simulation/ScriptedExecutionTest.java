@@ -217,7 +217,7 @@ class ScriptedExecutionTest {
         cluster.waitUntilHealthy();
 
         assertThat(cluster.field.getDeviceState("A.Q9").operating()).isTrue();
-        assertThat(getPermitState(permitId)).isEqualTo(PermitState.VOIDED);
+        assertThat(getPermitState(permitId)).isEqualTo(PermitState.EXPIRED);
         assertThat(dispatchPermit(permitId).outcome()).isEqualTo(Outcome.REFUSED);
         assertRefused(submitClose("C.Q8", false), ReasonCode.EARTH_NOT_ISOLATED);
         assertThat(submitClose("C.SPARE", true).outcome()).isEqualTo(Outcome.DISPATCHED);
