@@ -1,12 +1,12 @@
 package io.interlock.replication.consensus;
 
 import io.interlock.replication.LogListener;
+import io.interlock.replication.model.ChunkedPayload;
 import io.interlock.replication.model.ClusterState;
 import io.interlock.replication.model.Entry;
 import io.interlock.replication.model.Operation;
 import io.interlock.replication.model.Snapshot;
 import io.interlock.replication.raft.CommittedEntry;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ final class ApplicationDriver {
     private final Queue<Runnable> pendingSteps = new ArrayDeque<>();
     private final NavigableMap<Long, List<CompletableFuture<Void>>> readBarriers = new TreeMap<>();
     private final AtomicLong backlogBytes = new AtomicLong();
-    private ByteArrayOutputStream partialEntry = new ByteArrayOutputStream();
+    private ChunkedPayload partialEntry = new ChunkedPayload();
     private int appliedTerm;
     /** The term that this replica leads and has not announced yet, or 0. */
     private int unannouncedLeaderTerm;
@@ -102,11 +102,11 @@ final class ApplicationDriver {
         });
     }
 
-    void deliverMessage(String senderId, byte[] payload) {
-        backlogBytes.addAndGet(payload.length);
+    void deliverMessage(String senderId, ChunkedPayload payload) {
+        backlogBytes.addAndGet(payload.getSizeBytes());
         loop.execute(() -> {
-            backlogBytes.addAndGet(-payload.length);
-            listener.onMessage(senderId, payload);
+            backlogBytes.addAndGet(-payload.getSizeBytes());
+            listener.onMessage(senderId, payload.joinChunks());
         });
     }
 
@@ -135,7 +135,7 @@ final class ApplicationDriver {
     private void applyEntry(CommittedEntry committed) {
         Entry entry = committed.entry();
         if (entry.term() != appliedTerm) {
-            partialEntry = new ByteArrayOutputStream(); // The previous leader did not commit the remaining fragments.
+            partialEntry = new ChunkedPayload(); // The previous leader did not commit the remaining fragments.
         }
         if (entry.operation() instanceof Operation.Data data) {
             applyFragment(entry, data);
@@ -150,21 +150,18 @@ final class ApplicationDriver {
     }
 
     private void applyFragment(Entry entry, Operation.Data data) {
-        if (data.isLastFragment() && partialEntry.size() == 0) {
-            listener.onCommit(entry.index(), entry.term(), data.bytes());
-            return;
-        }
-        partialEntry.writeBytes(data.bytes());
+
+        partialEntry.addChunk(data.bytes());
         if (data.isLastFragment()) {
-            byte[] payload = partialEntry.toByteArray();
-            partialEntry = new ByteArrayOutputStream();
+            byte[] payload = partialEntry.joinChunks();
+            partialEntry = new ChunkedPayload();
             listener.onCommit(entry.index(), entry.term(), payload);
         }
     }
 
     private void completeInstallation(Snapshot snapshot) {
-        partialEntry = new ByteArrayOutputStream();
-        partialEntry.writeBytes(snapshot.partialEntry());
+        partialEntry = new ChunkedPayload();
+        partialEntry.addChunk(snapshot.partialEntry());
         setApplied(snapshot.index(), snapshot.term(), snapshot.cluster());
         isSnapshotDue = false;
         isInstalling = false;
@@ -183,7 +180,7 @@ final class ApplicationDriver {
         }
         isSnapshotDue = false;
         isTakingSnapshot = true;
-        Snapshot header = new Snapshot(appliedIndex, appliedTerm, appliedCluster, partialEntry.toByteArray(), null);
+        Snapshot header = new Snapshot(appliedIndex, appliedTerm, appliedCluster, partialEntry.joinChunks(), null);
         runAfter(
                 listener.takeSnapshot(header.index()),
                 "cannot take a snapshot at index " + header.index(),

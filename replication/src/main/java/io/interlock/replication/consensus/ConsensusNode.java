@@ -6,6 +6,7 @@ import io.interlock.replication.ReplicationEnvironment;
 import io.interlock.replication.ReplicationException;
 import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.ReplicationStatus;
+import io.interlock.replication.model.ChunkedPayload;
 import io.interlock.replication.model.HardState;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Operation;
@@ -140,9 +141,9 @@ final class ConsensusNode implements PeerListener {
         });
     }
 
-    void appendPayload(long term, byte[] payload) {
+    void appendFragments(long term, List<Operation.Data> fragments) {
         if (leadership != null && term == raft.getTerm()) {
-            leadership.appendPayload(payload);
+            leadership.appendFragments(fragments);
         }
     }
 
@@ -150,8 +151,6 @@ final class ConsensusNode implements PeerListener {
         Peer peer = network.findReplica(replicaId);
         if (peer != null) {
             peer.sendPayload(PayloadKind.APPLICATION_MESSAGE, payload);
-        } else if (replicaId.equals(raft.getSelf().replicaId())) {
-            application.deliverMessage(replicaId, payload);
         }
     }
 
@@ -199,7 +198,7 @@ final class ConsensusNode implements PeerListener {
     }
 
     @Override
-    public void onPayload(Peer peer, PayloadKind kind, byte[] payload) {
+    public void onPayload(Peer peer, PayloadKind kind, ChunkedPayload payload) {
         if (kind == PayloadKind.SNAPSHOT) {
             if (!application.isInstalling()) {
                 snapshots.receiveSnapshot(payload, this::installSnapshot);

@@ -11,7 +11,6 @@ import io.interlock.replication.raft.CommittedEntry;
 import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /** One term as leader: accepts appends, and steps down or hands over when it should no longer lead. */
 final class Leadership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
-    private static final int FRAGMENT_BYTES = 512 << 10;
+
     private static final long MAX_BACKLOG_BYTES = 2L * ReplicatedLog.MAX_PAYLOAD_BYTES;
 
     /** The excess of ticks on which the leader's disk was behind the commit index, at which it hands over. */
@@ -58,20 +57,14 @@ final class Leadership {
         return shipper;
     }
 
-    void appendPayload(byte[] payload) {
-        backlogBytes += payload.length;
+    void appendFragments(List<Operation.Data> fragments) {
+        fragments.forEach(fragment -> backlogBytes += fragment.bytes().length);
         long backlogEntries = raft.getLog().getLastIndex() - raft.getCommitIndex() + heldOperations.size();
         if (backlogBytes > MAX_BACKLOG_BYTES || backlogEntries >= RaftCore.MAX_UNCOMMITTED_ENTRIES) {
             stepDown(backlogEntries + " entries with " + backlogBytes + " bytes are uncommitted");
             return;
         }
-        int offset = 0;
-        do {
-            int end = Math.min(payload.length, offset + FRAGMENT_BYTES);
-            byte[] fragment = end - offset == payload.length ? payload : Arrays.copyOfRange(payload, offset, end);
-            heldOperations.add(new Operation.Data(fragment, end == payload.length));
-            offset = end;
-        } while (offset < payload.length);
+        heldOperations.addAll(fragments);
         appendHeldOperations();
     }
 

@@ -68,7 +68,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     @Override
     public void append(long term, byte[] payload) {
         checkPayloadSize(payload);
-        submitToNode(target -> target.appendPayload(term, payload));
+        List<Operation.Data> fragments = Operation.Data.splitPayload(payload);
+        submitToNode(target -> target.appendFragments(term, fragments));
     }
 
     @Override

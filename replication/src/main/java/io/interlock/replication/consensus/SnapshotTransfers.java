@@ -1,5 +1,6 @@
 package io.interlock.replication.consensus;
 
+import io.interlock.replication.model.ChunkedPayload;
 import io.interlock.replication.model.Snapshot;
 import io.interlock.replication.peer.PayloadKind;
 import io.interlock.replication.peer.Peer;
@@ -60,14 +61,14 @@ final class SnapshotTransfers {
         });
     }
 
-    /** Passes the snapshot in {@code bytes} to {@code installer} once it is durable, unless another is being stored. */
-    void receiveSnapshot(byte[] bytes, Consumer<Snapshot> installer) {
+    /** Passes the snapshot in {@code payload} to {@code installer} once it is durable, unless another is being stored. */
+    void receiveSnapshot(ChunkedPayload payload, Consumer<Snapshot> installer) {
         if (isReceiving) {
             return;
         }
         isReceiving = true;
         background.accept(() -> {
-            Snapshot snapshot = SnapshotStore.decodeSnapshot("the leader's snapshot", bytes);
+            Snapshot snapshot = SnapshotStore.decodeSnapshot("the leader's snapshot", payload.joinChunks());
             saveSnapshot(snapshot, () -> {
                 isReceiving = false;
                 installer.accept(snapshot);

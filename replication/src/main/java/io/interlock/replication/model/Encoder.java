@@ -15,7 +15,15 @@ public final class Encoder {
 
     private static final int SPARE_BYTES = 128;
 
-    private ByteBuffer buffer = ByteBuffer.allocate(SPARE_BYTES);
+    private ByteBuffer buffer;
+
+    public Encoder() {
+        this(0);
+    }
+
+    public Encoder(int expectedBytes) {
+        buffer = ByteBuffer.allocate(expectedBytes + SPARE_BYTES);
+    }
 
     public Encoder writeByte(int value) {
         reserveBytes(1).put((byte) value);
@@ -37,11 +45,7 @@ public final class Encoder {
     }
 
     public Encoder writeBytes(byte[] bytes) {
-        return writeBytes(bytes, 0, bytes.length);
-    }
-
-    public Encoder writeBytes(byte[] bytes, int offset, int length) {
-        reserveBytes(Integer.BYTES + length).putInt(length).put(bytes, offset, length);
+        reserveBytes(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes);
         return this;
     }
 
@@ -80,10 +84,6 @@ public final class Encoder {
                 writeByte(SET_ADDRESS).writeString(change.replicaId()).writeString(change.address());
             case Membership membership -> writeByte(MEMBERSHIP).writeMembership(membership);
         };
-    }
-
-    public int getSizeBytes() {
-        return buffer.position();
     }
 
     public byte[] toByteArray() {

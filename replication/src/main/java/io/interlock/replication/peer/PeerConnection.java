@@ -1,5 +1,6 @@
 package io.interlock.replication.peer;
 
+import io.interlock.replication.model.ChunkedPayload;
 import io.interlock.replication.model.CorruptDataException;
 import io.interlock.replication.peer.PeerMessage.PeerState;
 import io.interlock.transport.Connection;
@@ -10,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to another replica: its handshake, its idle timeout and the reassembly of its payloads. */
 final class PeerConnection implements ConnectionHandler {
-    private static final byte[] NO_PAYLOAD = new byte[0];
 
     private final PeerNetwork network;
     private final PeerListener listener;
@@ -21,8 +21,7 @@ final class PeerConnection implements ConnectionHandler {
     private @Nullable Peer peer;
     private boolean isClosed;
     private int idleTicks;
-    private byte[] payload = NO_PAYLOAD;
-    private int payloadOffset;
+    private ChunkedPayload payload = new ChunkedPayload();
 
     PeerConnection(PeerNetwork network, PeerListener listener, Frame.@Nullable Channel channel) {
         this.network = network;
@@ -115,20 +114,14 @@ final class PeerConnection implements ConnectionHandler {
     }
 
     private void onChunk(Peer sender, Frame.Chunk chunk) {
-        byte[] bytes = chunk.bytes();
-        if (payloadOffset == 0 && chunk.totalBytes() <= Peer.MAX_BULK_BYTES) {
-            payload = new byte[chunk.totalBytes()];
+        payload.addChunk(chunk.bytes());
+        if (chunk.totalBytes() > Peer.MAX_BULK_BYTES || payload.getSizeBytes() > chunk.totalBytes()) {
+            throw new CorruptDataException("received " + payload.getSizeBytes() + " bytes of a payload of "
+                    + chunk.totalBytes() + " bytes; the limit is " + Peer.MAX_BULK_BYTES);
         }
-        if (chunk.totalBytes() != payload.length || bytes.length > payload.length - payloadOffset) {
-            throw new CorruptDataException("invalid chunk of " + bytes.length + " bytes at offset " + payloadOffset
-                    + " of a payload of " + chunk.totalBytes() + " bytes");
-        }
-        System.arraycopy(bytes, 0, payload, payloadOffset, bytes.length);
-        payloadOffset += bytes.length;
-        if (payloadOffset == payload.length) {
-            byte[] completePayload = payload;
-            payload = NO_PAYLOAD;
-            payloadOffset = 0;
+        if (payload.getSizeBytes() == chunk.totalBytes()) {
+            ChunkedPayload completePayload = payload;
+            payload = new ChunkedPayload();
             listener.onPayload(sender, chunk.kind(), completePayload);
         }
     }

@@ -1,5 +1,7 @@
 package io.interlock.replication.peer;
 
+import io.interlock.replication.model.ChunkedPayload;
+
 /** Receives the events of {@link PeerNetwork} on the consensus loop. */
 public interface PeerListener {
     void onPeerOpen(Peer peer);
@@ -8,7 +10,7 @@ public interface PeerListener {
 
     void onMessage(Peer peer, PeerMessage message);
 
-    void onPayload(Peer peer, PayloadKind kind, byte[] payload);
+    void onPayload(Peer peer, PayloadKind kind, ChunkedPayload payload);
 
     /** Reports that {@code replicaId} belongs to a later {@code incarnation} than this replica, which may have none. */
     void onLaterIncarnation(String replicaId, long incarnation);

@@ -68,13 +68,13 @@ public final class GroupCommitLog {
         return unsyncedHardStateCount == 0;
     }
 
-    public int getQueuedBytes() {
-        return openBatch.getSizeBytes();
+    public long getQueuedBytes() {
+        return openBatch.getEntryBytes();
     }
 
     /** Runs {@code callback} once all records so far are durable, at once if they are. Callbacks keep their order. */
     public void runWhenDurable(Runnable callback) {
-        if (openBatch.getSizeBytes() > 0) {
+        if (!openBatch.isEmpty()) {
             openBatchCallbacks.add(callback);
         } else if (writingBatchCallbacks != null) {
             writingBatchCallbacks.add(callback);
@@ -85,7 +85,7 @@ public final class GroupCommitLog {
 
     /** Starts writing the open batch, unless it is empty or the writer is busy. */
     public void startWrite() {
-        if (writingBatchCallbacks != null || openBatch.getSizeBytes() == 0) {
+        if (writingBatchCallbacks != null || openBatch.isEmpty()) {
             return;
         }
         WriteBatch batch = openBatch;

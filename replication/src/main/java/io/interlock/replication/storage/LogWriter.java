@@ -46,7 +46,7 @@ public final class LogWriter implements Closeable {
 
     /** Writes and syncs {@code batch}. After a failure the content of the disk is unknown, so never retry. */
     public synchronized void writeBatch(WriteBatch batch) throws IOException {
-        if (spareFile != null && segments.getLast().lengthBytes() + batch.getSizeBytes() > storage.getSegmentBytes()) {
+        if (spareFile != null && segments.getLast().lengthBytes() + batch.getEntryBytes() > storage.getSegmentBytes()) {
             currentFile.close();
             currentFile = spareFile;
             spareFile = null;
