@@ -11,8 +11,8 @@ import java.util.List;
  * Small, unconnected networks, so that tests on one cluster do not affect each other.
  *
  * <pre>
- * A: source --/ A.Q9 --+-- A.Q8 (earth)      T: source --+--/ T.tie1 --+-- source
- * B: source --/ B.Q9 --+ tapped line                     +--/ T.tie2 --+
+ * A: source --/ A.Q9 --+-- A.Q8 (earth)      T: source --/ T.tie1 --/ T.tie2 -- source
+ * B: source --/ B.Q9 --+ tapped line
  * C: source --/ C.Q9 --+                     F: source --[F.feederN]-- load
  * B, C: source --[X.Q0]-- stub               F: source --/ F.spareN -- stub with sensor F.voltageN
  * </pre>
@@ -35,8 +35,8 @@ final class PromiseGrid {
         builder.selectStation("T")
                 .addSource("T.west", "T.bus1")
                 .addSource("T.east", "T.bus2")
-                .addBreaker("T.tie1", "T.bus1", "T.bus2", OPEN)
-                .addBreaker("T.tie2", "T.bus1", "T.bus2", OPEN);
+                .addBreaker("T.tie1", "T.bus1", "T.link", OPEN)
+                .addBreaker("T.tie2", "T.link", "T.bus2", OPEN);
         builder.selectStation("F");
         for (int bay = 1; bay <= 8; bay++) {
             builder.addSource("F.source" + bay, "F.bus" + bay)

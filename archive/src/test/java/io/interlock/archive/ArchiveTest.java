@@ -1,0 +1,137 @@
+package io.interlock.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.archive.store.KeyValueStore.Row;
+import io.interlock.archive.store.MemoryStore;
+import io.interlock.archive.store.RocksDbStore;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.DecisionPage;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.testing.MutationFuzzer;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveTest {
+    private static final RecordedRun RUN = new RecordedRun(Duration.ofDays(1));
+
+    private Archive archive;
+
+    @BeforeEach
+    void writeAndReopenArchive(@TempDir Path directory) {
+        try (Archive first = new Archive(RocksDbStore.open(directory))) {
+            first.append(RUN.entries.subList(0, 7));
+        }
+        archive = new Archive(RocksDbStore.open(directory));
+        archive.append(RUN.entries);
+    }
+
+    @AfterEach
+    void closeArchive() {
+        archive.close();
+    }
+
+    @Test
+    void findsDecisionReceiptAndPermitOutcome() {
+        Decision decision = RUN.decisions.getFirst();
+        assertThat(archive.findDecision(decision.decisionId())).isEqualTo(decision);
+        assertThat(archive.findReceipt("alice", "=request0").reply()).isEqualTo(decision);
+        assertThat(archive.findEndedPermit(decision.permitId()).state()).isEqualTo(PermitState.EXPIRED);
+        assertThat(archive.findReceipt("bob", "=request0")).isNull();
+        assertThat(archive.findReceipt("alice=", "request0")).isNull();
+        assertThat(archive.findDecision(decision.permitId())).isNull();
+    }
+
+    @Test
+    void searchesEachIndexInPages() {
+        List<Decision> bobDecisions = RUN.decisions.reversed().stream()
+                .filter(decision -> decision.user().equals("bob"))
+                .toList();
+        assertThat(readPages(new DecisionQuery(null, null, "bob", null, null, null, 4, null)))
+                .isEqualTo(bobDecisions);
+        assertThat(readPages(new DecisionQuery(null, null, null, "B", null, null, 3, null)))
+                .isEqualTo(bobDecisions);
+        assertThat(readPages(new DecisionQuery(null, null, null, null, "B.Q0", null, 1, null)))
+                .isEqualTo(bobDecisions);
+        assertThat(readPages(new DecisionQuery(null, null, "alice", "B", null, null, 4, null)))
+                .isEmpty();
+        assertThat(readPages(new DecisionQuery(
+                        RUN.decisions.get(2).wallTimeMs(),
+                        RUN.decisions.get(9).wallTimeMs(),
+                        null,
+                        null,
+                        null,
+                        null,
+                        4,
+                        null)))
+                .isEqualTo(RUN.decisions.subList(2, 9).reversed());
+    }
+
+    @Test
+    void copyInChunksHasSameHashChain() {
+        Archive copy = new Archive(new MemoryStore());
+        while (copy.getLastVersion() < archive.getLastVersion()) {
+            copy.appendEncoded(archive.readEncoded(copy.getLastVersion(), 2_000));
+        }
+        assertThat(copy.verifyHashChain())
+                .isEqualTo(archive.verifyHashChain())
+                .isEqualTo(RecordedRun.createArchive(RUN.entries).verifyHashChain());
+    }
+
+    @Test
+    void exportsFormulasAsText() throws IOException {
+        assertThat(exportDecisions(DecisionExport.CSV)).hasLineCount(13).contains("\"'=request0\"", "\"EXPIRED\"");
+        assertThat(exportDecisions(DecisionExport.JSONL))
+                .hasLineCount(12)
+                .contains("\"requestId\":\"=request0\"", "\"permitState\":\"EXPIRED\"");
+    }
+
+    @Test
+    void backupEndsAtItsSnapshotAndDetectsDamage() throws IOException {
+        byte[] snapshot = {1, 2, 3};
+        ByteArrayOutputStream backup = new ByteArrayOutputStream();
+        BackupFile.write(backup, RUN.entries.get(1).networkVersion(), snapshot, archive);
+        String expectedHash =
+                RecordedRun.createArchive(RUN.entries.subList(0, 2)).verifyHashChain();
+
+        MutationFuzzer.fuzzDecoder(backup.toByteArray(), bytes -> {
+            Archive restored = new Archive(new MemoryStore());
+            assertThat(BackupFile.read(new ByteArrayInputStream(bytes), restored))
+                    .isEqualTo(snapshot);
+            assertThat(restored.verifyHashChain()).isEqualTo(expectedHash);
+        });
+    }
+
+    @Test
+    void refusesUnknownFormatVersion() {
+        MemoryStore store = new MemoryStore();
+        store.write(List.of(new Row(Keys.FORMAT.createKey(), Keys.encodeNumber(2))));
+        assertThatThrownBy(() -> new Archive(store)).hasMessage("the archive has format version 2, expected 1");
+    }
+
+    private List<Decision> readPages(DecisionQuery query) {
+        DecisionPage page = archive.searchDecisions(query);
+        List<Decision> decisions = new ArrayList<>(page.decisions());
+        if (page.nextCursor() != null) {
+            decisions.addAll(readPages(query.withCursor(page.nextCursor())));
+        }
+        return decisions;
+    }
+
+    private String exportDecisions(DecisionExport format) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        format.writeDecisions(archive, new DecisionQuery(null, null, null, null, null, null, 5, null), output);
+        return output.toString(UTF_8);
+    }
+}

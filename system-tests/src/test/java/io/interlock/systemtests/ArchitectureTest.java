@@ -1,0 +1,84 @@
+package io.interlock.systemtests;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .withImportOption(location -> !location.contains("-tests.jar"))
+            .importPackages("io.interlock");
+
+    @Test
+    void coreDependsOnNoOtherModule() {
+        classes()
+                .that()
+                .resideInAPackage("io.interlock.core..")
+                .should()
+                .onlyDependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.interlock.core..",
+                        "java..",
+                        "org.jspecify..",
+                        "com.fasterxml.jackson.annotation",
+                        "it.unimi.dsi.fastutil..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void coreHasNoClockThreadSocketOrDisk() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.interlock.core..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
+                .orShould()
+                .dependOnClassesThat()
+                .areAssignableTo(Thread.class)
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .check(CLASSES);
+    }
+
+    @Test
+    void simulatorSharesNoRuleCodeWithChecker() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.interlock.simulator..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.interlock.core.rules..", "io.interlock.core.topology..", "io.interlock.core.state..")
+                .check(CLASSES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "io.microraft.., io.interlock.replication..",
+        "org.rocksdb.., io.interlock.archive.store",
+        "com.powsybl.., io.interlock.modelimport..",
+        "picocli.., io.interlock.cli.."
+    })
+    void libraryStaysBehindItsModule(String libraryPackage, String ownerPackage) {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(ownerPackage)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage(libraryPackage)
+                .check(CLASSES);
+    }
+}
