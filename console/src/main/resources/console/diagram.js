@@ -5,6 +5,8 @@ import { getElementType, isPoint, isTagOn } from "./equipment.js";
 import { createSymbol } from "./symbols.js";
 import { attachViewport } from "./viewport.js";
 
+const MIN_READABLE_SCALE = 0.65;
+
 function createWire(wire, className) {
   const { x1, y1, x2, y2 } = wire;
   return createSvgElement("line", { class: className, x1, y1, x2, y2, "data-section": wire.section });
@@ -41,6 +43,7 @@ export function createDiagram(geometry, onSelect) {
     createSvgElement("g", { class: "halos" }, halos),
     liveLayer,
     geometry.labels.map(({ text, x, y, style }) => createSvgElement("text", { x, y, "data-style": style }, text)));
+  const viewport = attachViewport(element, geometry);
 
   function showState(state) {
     for (const part of liveLayer.querySelectorAll("[data-section]")) {
@@ -77,10 +80,15 @@ export function createDiagram(geometry, onSelect) {
 
   function selectById(id) {
     const item = items.findLast(({ equipment }) => equipment.id === id && isPoint(equipment)) ?? items.findLast(({ equipment }) => equipment.id === id);
-    if (item) {
-      selectItem(item);
+    if (!item) {
+      return;
+    }
+    selectItem(item);
+    const switchyard = geometry.switchyards.findLast(({ x, y }) => x <= item.x && y <= item.y);
+    if (switchyard && element.getScreenCTM().a < MIN_READABLE_SCALE) {
+      viewport.fitArea(switchyard);
     }
   }
 
-  return { element, showState, showSelection, selectById, ...attachViewport(element, geometry.width, geometry.height) };
+  return { element, showState, showSelection, selectById, ...viewport };
 }

@@ -6,6 +6,8 @@ import { createBadge, createButton, createElement, formatConstant, setChildren, 
 import { attachPanel, refreshCommand, selectEquipment, updatePanel } from "./equipment-panel.js";
 
 const ZOOM_STEP = 1.4;
+const MIN_ZOOM_TARGET_WIDTH = 300;
+const MAX_ZOOM_TARGETS = 7;
 
 function createLegend() {
   return createElement("div", { class: "legend" },
@@ -17,6 +19,7 @@ export function createStationPage({ parameters }) {
   const station = parameters.get("id") ?? "";
   const title = createElement("div", { class: "title" });
   const canvas = createElement("div", { class: "canvas" });
+  const zoomTargets = createElement("div", { class: "actions" });
   let pendingSelection = parameters.get("select");
   let diagram = null;
   let geometry = null;
@@ -26,7 +29,7 @@ export function createStationPage({ parameters }) {
   const toolbar = createElement("div", { class: "toolbar" }, title, createLegend(),
     createButton("−", () => diagram?.zoomBy(1 / ZOOM_STEP)),
     createButton("+", () => diagram?.zoomBy(ZOOM_STEP)),
-    createButton("Fit", () => diagram?.fitContent()));
+    zoomTargets);
   const element = createElement("div", { class: "split-page" }, toolbar, canvas, attachPanel((highlight) => diagram?.showSelection(highlight)));
 
   async function loadDiagram() {
@@ -35,6 +38,8 @@ export function createStationPage({ parameters }) {
     try {
       geometry = await getResource(encodePath`/v1/stations/${station}/diagram`);
       diagram = createDiagram(geometry, selectEquipment);
+      const areas = [{ ...geometry, name: "All" }, ...geometry.switchyards.filter(({ width }) => width >= MIN_ZOOM_TARGET_WIDTH)];
+      setChildren(zoomTargets, areas.slice(0, MAX_ZOOM_TARGETS).map((area) => createButton(area.name, () => diagram.fitArea(area))));
       renderState();
     } catch (error) {
       setChildren(canvas, createElement("p", { class: "error-text page" }, error.message));

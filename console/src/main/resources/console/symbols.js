@@ -8,13 +8,13 @@ function formatCircle(x, radius) {
   return `M${x - radius} 0a${radius} ${radius} 0 1 0 ${2 * radius} 0a${radius} ${radius} 0 1 0 ${-2 * radius} 0`;
 }
 
-const BLADE = { "if-open": "M3 0L19 -10", "if-closed": "M3 0H21" };
+const BLADE = { "if-open": "M3 0L19 -10", "if-closed thick": "M3 0H20", filled: formatCircle(3, 2) };
 
 // `paths` maps class names to outlines. `far` has the color of the second terminal. `center` positions the upright parts.
 const SHAPES = {
   BREAKER: { center: 12, far: "M20 0H24", paths: { fixed: "M0 0H4", "if-open": "M4 -8h16v16h-16z", "if-closed filled": "M4 -8h16v16h-16z" } },
   DISCONNECTOR: { center: 12, far: "M21 -5V5M21 0H24", paths: { fixed: "M0 0H3", ...BLADE } },
-  LOAD_BREAK_SWITCH: { center: 12, far: `M21 -5V5M21 0H24${formatCircle(17.5, 3.5)}`, paths: { fixed: "M0 0H3", ...BLADE } },
+  LOAD_BREAK_SWITCH: { center: 12, far: `M21 -5V5M21 0H24${formatCircle(16.5, 4.5)}`, paths: { fixed: "M0 0H3", ...BLADE } },
   EARTHING_SWITCH: {
     center: 19,
     paths: { fixed: "M0 0H9M9 -4V4", "if-open earth": "M25 0L11 -8", "if-closed earth": "M25 0H9", earth: "M25 0H29M29 -7V7M33 -4.5V4.5M37 -2V2" },

@@ -5,8 +5,8 @@ const MIN_FITTED_WIDTH = 1000;
 const MARGIN = 16;
 const DRAG_THRESHOLD_PIXELS = 4;
 
-/** Returns the zoom controls of `svg`, whose content has the size `width` by `height`. */
-export function attachViewport(svg, width, height) {
+/** Returns the zoom controls of `svg`. */
+export function attachViewport(svg, initialArea) {
   let view;
   let dragStart = null;
 
@@ -15,9 +15,9 @@ export function attachViewport(svg, width, height) {
     svg.setAttribute("viewBox", `${x} ${y} ${viewWidth} ${viewHeight}`);
   }
 
-  function fitContent() {
+  function fitArea({ x = 0, y = 0, width, height }) {
     const fittedWidth = Math.max(width + 2 * MARGIN, MIN_FITTED_WIDTH);
-    setView((width - fittedWidth) / 2, -MARGIN, fittedWidth, height + 2 * MARGIN);
+    setView(x + (width - fittedWidth) / 2, y - MARGIN, fittedWidth, height + 2 * MARGIN);
   }
 
   function zoomBy(factor, center = { x: view.x + view.width / 2, y: view.y + view.height / 2 }) {
@@ -47,6 +47,6 @@ export function attachViewport(svg, width, height) {
       setView(dragStart.view.x - dx / pixelsPerUnit, dragStart.view.y - dy / pixelsPerUnit, view.width, view.height);
     }
   });
-  fitContent();
-  return { fitContent, zoomBy };
+  fitArea(initialArea);
+  return { fitArea, zoomBy };
 }

@@ -2,7 +2,6 @@ package io.interlock.console.diagram;
 
 import static java.util.Objects.requireNonNull;
 
-import io.interlock.console.diagram.StationDiagram.SymbolKind;
 import io.interlock.console.diagram.Vertex.Edge;
 import io.interlock.console.diagram.Vertex.Terminal;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ final class Bay {
     static final int GRID_PITCH = 28;
 
     private static final int COLUMN_PITCH = 2 * GRID_PITCH;
+    private static final int CROSSING_CLEARANCE = 4;
 
     /** The connection of a bay to the backbone vertex {@code root}. */
     record Leg(Vertex root, Edge edge) {}
@@ -114,11 +114,12 @@ final class Bay {
         return new LinkedHashSet<>(legs.stream().map(Leg::root).toList());
     }
 
-    List<SymbolKind> getTerminalKinds() {
-        return vertices.stream()
-                .flatMap(vertex -> vertex.terminals.stream())
-                .map(terminal -> terminal.equipment().kind())
-                .toList();
+    List<Terminal> getTerminals() {
+        return vertices.stream().flatMap(vertex -> vertex.terminals.stream()).toList();
+    }
+
+    boolean hasInfeed() {
+        return getTerminals().stream().anyMatch(Terminal::isInfeed);
     }
 
     /** Puts the first column at {@code x}. Returns the x at which the next bay can start. */
@@ -147,7 +148,7 @@ final class Bay {
             int index = columns.indexOf(outgoing.getLast()) + 1;
             if (outgoing.size() == 1 && incoming.size() > 1) {
                 index = columns.indexOf(incoming.get(1)) + 1;
-            } else if (getTerminalKinds().size() > 1) {
+            } else if (getTerminals().size() > 1) {
                 insertColumn(index++); // Stays empty, as room for the terminal labels.
             }
             outgoing.add(insertColumn(index));
@@ -193,12 +194,12 @@ final class Bay {
         int y = baseY + direction.dy * depth;
         step.incoming().forEach(column -> extendWire(canvas, column, step.vertex(), depth, baseY, direction));
         canvas.addWire(step.vertex(), spanned.getFirst().x, y, spanned.getLast().x, y);
-        spanned.forEach(column -> column.freeDepth = depth);
+        spanned.forEach(column -> column.freeDepth = own.contains(column) ? depth : depth + CROSSING_CLEARANCE);
         own.forEach(column -> column.wireDepth = depth);
     }
 
     private void drawTerminals(Canvas canvas, int baseY, Direction direction, int depth) {
-        int labelWidth = Math.min(columns.size() * COLUMN_PITCH + GRID_PITCH, 2 * COLUMN_PITCH);
+        int labelWidth = columns.size() == 1 ? COLUMN_PITCH + GRID_PITCH : 2 * COLUMN_PITCH;
         for (Step step : steps) {
             int index = step.edges().size();
             for (Terminal terminal : step.vertex().terminals) {

@@ -12,6 +12,11 @@ final class BayOrder {
     /** The search is cubic in the group count, so larger switchyards keep the model's order. */
     private static final int MAX_OPTIMIZED_GROUPS = 60;
 
+    private static final int FEEDER_WEIGHT = 4;
+
+    /** The bays that connect to the same {@code busbars}. A feeder weighs more than a coupler or a bus section. */
+    private record Group(Set<Vertex> busbars, List<Bay> bays, int weight) {}
+
     private BayOrder() {}
 
     /** Groups {@code bays} by the busbars that they connect to, and minimizes total busbar length by local search. */
@@ -19,15 +24,23 @@ final class BayOrder {
         Map<Set<Vertex>, List<Bay>> groups = new LinkedHashMap<>();
         bays.forEach(bay -> groups.computeIfAbsent(bay.getRoots(), roots -> new ArrayList<>())
                 .add(bay));
-        List<Set<Vertex>> order = new ArrayList<>(groups.keySet());
+        List<Group> order = new ArrayList<>();
+        groups.forEach((busbars, members) -> order.add(new Group(
+                busbars,
+                members,
+                1
+                        + FEEDER_WEIGHT
+                                * members.stream()
+                                        .mapToInt(bay -> bay.getTerminals().size())
+                                        .sum())));
         boolean hasImproved = order.size() <= MAX_OPTIMIZED_GROUPS;
         while (hasImproved) {
             hasImproved = improveOrder(order);
         }
-        return order.stream().map(groups::get).toList();
+        return order.stream().map(Group::bays).toList();
     }
 
-    private static boolean improveOrder(List<Set<Vertex>> order) {
+    private static boolean improveOrder(List<Group> order) {
         int initialCost = computeCost(order);
         int bestCost = initialCost;
         for (int from = 0; from < order.size(); from++) {
@@ -44,14 +57,16 @@ final class BayOrder {
         return bestCost < initialCost;
     }
 
-    private static int computeCost(List<Set<Vertex>> order) {
-        Map<Vertex, Integer> lastIndices = new HashMap<>();
+    private static int computeCost(List<Group> order) {
+        Map<Vertex, Integer> endPositions = new HashMap<>();
         int cost = 0;
-        for (int index = 0; index < order.size(); index++) {
-            for (Vertex busbar : order.get(index)) {
-                Integer lastIndex = lastIndices.put(busbar, index);
-                cost += lastIndex == null ? 0 : index - lastIndex;
+        int position = 0;
+        for (Group group : order) {
+            for (Vertex busbar : group.busbars()) {
+                Integer endPosition = endPositions.put(busbar, position + group.weight());
+                cost += endPosition == null ? 0 : position - endPosition;
             }
+            position += group.weight();
         }
         return cost;
     }

@@ -3,18 +3,19 @@ package io.interlock.console.diagram;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.console.diagram.Bay.Leg;
-import io.interlock.console.diagram.StationDiagram.SymbolKind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Draws any switchyard as horizontal busbars with vertical bays: lines and sources above, transformers and loads below,
+ * Draws any switchyard as horizontal busbars with vertical bays: infeeds above, other feeders below,
  * and bus-section switches in line with their busbars.
  */
 final class BusbarLayout {
@@ -22,6 +23,9 @@ final class BusbarLayout {
     private static final int BAY_CLEARANCE = 18;
     private static final int LABEL_OVERHANG = 52;
     private static final int END_OVERHANG = 20;
+
+    /** A bay moves to the other side of the busbars once its usual side is longer by this much. */
+    private static final int MAX_IMBALANCE = 420;
 
     /** The extent of a busbar. Busbars that bus-section switches join in line share their {@code strand}. */
     private static final class Bar {
@@ -59,6 +63,9 @@ final class BusbarLayout {
     private int upperX;
     private int lowerX;
 
+    /** The end of the last bay. Bus sections that follow it start here, one above the other. */
+    private int bayEndX;
+
     private BusbarLayout() {}
 
     static Canvas draw(List<Vertex> switchyard) {
@@ -85,7 +92,7 @@ final class BusbarLayout {
                 upperX = Math.max(upperX, lowerX);
                 lowerX = upperX;
             }
-            for (Bay bay : group) {
+            for (Bay bay : interleaveSides(group)) {
                 remaining.remove(bay);
                 Chain chain = findBusSection(bay, remaining);
                 if (chain == null) {
@@ -97,11 +104,22 @@ final class BusbarLayout {
         }
     }
 
+    private static List<Bay> interleaveSides(List<Bay> group) {
+        List<Bay> ordered =
+                new ArrayList<>(group.stream().filter(bay -> !bay.hasInfeed()).toList());
+        List<Bay> infeeds = group.stream().filter(Bay::hasInfeed).toList();
+        for (int index = 0; index < infeeds.size(); index++) {
+            ordered.add(Math.min(2 * index, ordered.size()), infeeds.get(index));
+        }
+        return ordered;
+    }
+
     /** Returns the switches of {@code bay} if they lead in series from the end of one busbar to the start of another. */
     private @Nullable Chain findBusSection(Bay bay, Set<Bay> remaining) {
         if (bay.getRoots().size() != 2
                 || !bay.getVertices().stream()
-                        .allMatch(vertex -> vertex.edges.size() == 2 && vertex.terminals.isEmpty())) {
+                        .allMatch(vertex ->
+                                vertex.edges.size() == 2 && vertex.terminals.isEmpty() && vertex.shunts.isEmpty())) {
             return null;
         }
         for (Leg leg : bay.getLegs()) {
@@ -115,10 +133,11 @@ final class BusbarLayout {
     }
 
     private void positionBay(Bay bay) {
-        List<SymbolKind> kinds = bay.getTerminalKinds();
-        if (kinds.contains(SymbolKind.LINE)
-                || kinds.contains(SymbolKind.SOURCE)
-                || (kinds.isEmpty() && upperX < lowerX)) {
+        int preference = 0;
+        if (!bay.getTerminals().isEmpty()) {
+            preference = bay.hasInfeed() ? MAX_IMBALANCE : -MAX_IMBALANCE;
+        }
+        if (upperX - lowerX < preference) {
             upperX = bay.moveTo(upperX);
             upperBays.add(bay);
         } else {
@@ -128,21 +147,23 @@ final class BusbarLayout {
         for (Leg leg : bay.getLegs()) {
             getBar(leg.root()).xRange.accept(bay.getLegX(leg) - LABEL_OVERHANG);
             getBar(leg.root()).xRange.accept(bay.getLegX(leg) + END_OVERHANG);
+            bayEndX = Math.max(bayEndX, bay.getLegX(leg) + LABEL_OVERHANG);
         }
     }
 
     private void positionBusSection(Chain chain) {
         Bar left = getBar(chain.vertices().getFirst());
         Bar right = getBar(chain.vertices().getLast());
-        left.ensureMinimumLength(Math.max(upperX, lowerX) - LABEL_OVERHANG);
-        int startX = Math.max(left.xRange.getMax(), Math.max(upperX, lowerX) - LABEL_OVERHANG);
+        left.ensureMinimumLength(bayEndX);
+        int startX = Math.max(left.xRange.getMax(), bayEndX);
         int endX = drawBusSection(new Canvas(), chain, startX, 0);
         left.xRange.accept(startX);
         right.xRange.accept(endX);
         left.strand.add(right);
         right.strand = left.strand;
         busSections.add(new BusSection(left, startX, chain));
-        upperX = Math.ceilDiv(endX + LABEL_OVERHANG, Bay.GRID_PITCH) * Bay.GRID_PITCH;
+        upperX = Math.max(
+                Math.max(upperX, lowerX), Math.ceilDiv(endX + LABEL_OVERHANG, Bay.GRID_PITCH) * Bay.GRID_PITCH);
         lowerX = upperX;
     }
 
@@ -169,7 +190,27 @@ final class BusbarLayout {
         return lastY;
     }
 
+    /** Extends the outermost busbars of each row to the same ends, if they are close, which also aligns their labels. */
+    private void alignBusbarEnds() {
+        IntSummaryStatistics total = new IntSummaryStatistics();
+        bars.values().forEach(bar -> total.combine(bar.xRange));
+        for (List<Bar> row : bars.values().stream()
+                .collect(Collectors.groupingBy(bar -> bar.row))
+                .values()) {
+            List<Bar> sorted = row.stream()
+                    .sorted(Comparator.comparingInt(bar -> bar.xRange.getMin()))
+                    .toList();
+            if (sorted.getFirst().xRange.getMin() - total.getMin() < MAX_IMBALANCE) {
+                sorted.getFirst().xRange.accept(total.getMin());
+            }
+            if (total.getMax() - sorted.getLast().xRange.getMax() < MAX_IMBALANCE) {
+                sorted.getLast().xRange.accept(total.getMax());
+            }
+        }
+    }
+
     private void drawAll(int lastRowY) {
+        alignBusbarEnds();
         bars.forEach((vertex, bar) -> canvas.addBusbar(vertex, bar.xRange.getMin(), bar.xRange.getMax(), bar.getY()));
         for (BusSection section : busSections) {
             drawBusSection(
@@ -195,13 +236,13 @@ final class BusbarLayout {
         int x = startX;
         for (int index = 0; index < chain.edges().size(); index++) {
             Vertex vertex = chain.vertices().get(index);
-            if (index > 0) {
+            if (chain.edges().get(index).device() != null) {
                 x += target.addConductor(vertex, x, y, Direction.RIGHT, Direction.UP);
+                target.addEdge(chain.edges().get(index), vertex, x, y, Direction.RIGHT);
+                x += Canvas.SWITCH_LENGTH;
             }
-            target.addEdge(chain.edges().get(index), vertex, x, y, Direction.RIGHT);
-            x += Canvas.SWITCH_LENGTH;
         }
-        return x;
+        return x + target.addConductor(chain.vertices().getLast(), x, y, Direction.RIGHT, Direction.UP);
     }
 
     private Bar getBar(Vertex busbar) {

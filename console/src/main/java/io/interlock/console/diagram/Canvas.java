@@ -3,6 +3,7 @@ package io.interlock.console.diagram;
 import io.interlock.console.diagram.StationDiagram.Equipment;
 import io.interlock.console.diagram.StationDiagram.Label;
 import io.interlock.console.diagram.StationDiagram.LabelStyle;
+import io.interlock.console.diagram.StationDiagram.Switchyard;
 import io.interlock.console.diagram.StationDiagram.Symbol;
 import io.interlock.console.diagram.StationDiagram.SymbolKind;
 import io.interlock.console.diagram.StationDiagram.Wire;
@@ -20,14 +21,16 @@ final class Canvas {
     private static final int SHUNT_LENGTH = 40;
     private static final int TERMINAL_LENGTH = 40;
     private static final int LINE_HEIGHT = 14;
-    private static final int CHARACTER_WIDTH = 7;
+    private static final int CHARACTER_WIDTH = 8;
     private static final int LABEL_MARGIN = 50;
 
+    final List<Switchyard> switchyards = new ArrayList<>();
     final List<Wire> wires = new ArrayList<>();
     final List<Symbol> symbols = new ArrayList<>();
     final List<Label> labels = new ArrayList<>();
     private final IntSummaryStatistics xRange = new IntSummaryStatistics();
     private final IntSummaryStatistics yRange = new IntSummaryStatistics();
+    private String heading = "";
 
     Canvas() {
         includePoint(0, 0);
@@ -67,7 +70,7 @@ final class Canvas {
         if (direction.dx == 0) {
             addLabel(Names.getSuffix(device.name()), x + 13, (y + endY) / 2 + 4, LabelStyle.DEVICE_RIGHT);
         } else {
-            addLabel(Names.getSuffix(device.name()), (x + endX) / 2, y + 24, LabelStyle.DEVICE_CENTER);
+            addLabel(Names.getSuffix(device.name()), (x + endX) / 2, y + 20, LabelStyle.DEVICE_CENTER);
         }
     }
 
@@ -96,17 +99,23 @@ final class Canvas {
         addSymbol(terminal.equipment(), vertex, x, y, direction);
         int maxLength = labelWidth / CHARACTER_WIDTH;
         int labelY = y + direction.dy * (TERMINAL_LENGTH + LINE_HEIGHT + 3) - 2;
-        addLabel(Names.abbreviate(terminal.equipment().name(), maxLength), x, labelY, LabelStyle.FEEDER);
-        addLabel(Names.abbreviate(terminal.detail(), maxLength + 2), x, labelY + LINE_HEIGHT, LabelStyle.FEEDER_DETAIL);
+        addLabel(Names.abbreviate(terminal.label(), maxLength), x, labelY, LabelStyle.FEEDER);
+        addLabel(
+                Names.abbreviate(terminal.detail(), maxLength * 5 / 4),
+                x,
+                labelY + LINE_HEIGHT,
+                LabelStyle.FEEDER_DETAIL);
     }
 
     /** Adds a heading above the top left corner. */
     void addHeading(String text) {
+        heading = text;
         addLabel(text, xRange.getMin() + LABEL_MARGIN, yRange.getMin() - LINE_HEIGHT, LabelStyle.VOLTAGE_LEVEL);
     }
 
     /** Copies {@code other} so that its top left corner lies at ({@code x}, {@code y}). */
     void addCanvas(Canvas other, int x, int y) {
+        switchyards.add(new Switchyard(other.heading, x, y, other.getWidth(), other.getHeight()));
         int dx = x - other.xRange.getMin();
         int dy = y - other.yRange.getMin();
         for (Wire wire : other.wires) {

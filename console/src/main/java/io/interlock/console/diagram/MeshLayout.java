@@ -44,7 +44,8 @@ final class MeshLayout {
                 return new MeshLayout(switchyard, mesh).drawDiameters(chains);
             }
         }
-        if (!hubs.isEmpty()) {
+        // A vertex with several circuits is a busbar, even if a doubly fed load puts it on a cycle.
+        if (!hubs.isEmpty() || mesh.stream().anyMatch(vertex -> vertex.edges.size() + vertex.terminals.size() > 3)) {
             return null;
         }
         Vertex start = mesh.stream()

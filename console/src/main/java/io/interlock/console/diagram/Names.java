@@ -8,8 +8,8 @@ import java.util.regex.Pattern;
 final class Names {
     private static final int MAX_SUFFIX_LENGTH = 7;
 
-    /** The last word, together with a number that follows it. */
-    private static final Pattern SUFFIX = Pattern.compile("[^-_./ ]+([-_./ ]\\d+)?$");
+    /** The last word or, if it is a number after a short word, both. */
+    private static final Pattern SUFFIX = Pattern.compile("(?<![^-_./ ])([^-_./ ]{1,4}[-_./ ]\\d{1,2}|[^-_./ ]+)$");
 
     private Names() {}
 
@@ -28,6 +28,13 @@ final class Names {
         return text.substring(0, text.offsetByCodePoints(0, (maxLength - 1) / 2))
                 + "…"
                 + text.substring(text.offsetByCodePoints(text.length(), -(maxLength / 2)));
+    }
+
+    /** Removes {@code word} and the separators before it, unless nothing would remain. */
+    static String removeWord(String text, String word) {
+        String remainder = text.replaceFirst("(^|[-_ ]++)" + Pattern.quote(word) + "(?=$|[-_ ])", "")
+                .replaceFirst("^[-_ ]+", "");
+        return remainder.isEmpty() ? text : remainder;
     }
 
     static String formatVoltage(double nominalKv) {

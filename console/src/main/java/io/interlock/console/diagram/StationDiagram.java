@@ -9,9 +9,13 @@ public record StationDiagram(
         String modelHash,
         int width,
         int height,
+        List<Switchyard> switchyards,
         List<Wire> wires,
         List<Symbol> symbols,
         List<Label> labels) {
+
+    /** The bounding box of a set of nodes that switches connect. */
+    public record Switchyard(String name, int x, int y, int width, int height) {}
 
     /** A horizontal or vertical conductor of {@code node}, which takes the color of {@code section}. */
     public record Wire(String node, String name, String section, boolean busbar, int x1, int y1, int x2, int y2) {}

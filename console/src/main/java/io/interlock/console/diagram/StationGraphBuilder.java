@@ -91,8 +91,12 @@ final class StationGraphBuilder {
                 remoteStations.stream().map(model.getStations()::getId).toList();
         String remoteNames =
                 remoteStations.stream().map(model.getStations()::getName).collect(joining(", "));
+        String label = removeStationName(getName(line));
+        for (int remote : remoteStations) {
+            label = Names.removeWord(label, model.getStations().getName(remote));
+        }
         Equipment equipment = new Equipment(SymbolKind.LINE, line.id(), getName(line), false, remoteIds);
-        getVertex(localEnd).terminals.add(new Terminal(equipment, remoteNames));
+        getVertex(localEnd).terminals.add(new Terminal(equipment, label, remoteNames, true));
     }
 
     private void addTransformer(Branch transformer) {
@@ -105,13 +109,23 @@ final class StationGraphBuilder {
                                 Names.formatVoltage(model.getNode(other).nominalKv()))
                         .collect(joining(", ", "to ", ""));
                 Equipment equipment = Equipment.of(SymbolKind.TRANSFORMER, transformer.id(), getName(transformer));
-                getVertex(end).terminals.add(new Terminal(equipment, otherVoltages));
+                boolean isInfeed = Arrays.stream(ends)
+                        .anyMatch(other -> model.getNode(other).nominalKv()
+                                > model.getNode(end).nominalKv());
+                getVertex(end)
+                        .terminals
+                        .add(new Terminal(equipment, removeStationName(equipment.name()), otherVoltages, isInfeed));
             }
         }
     }
 
-    private static Terminal createInjection(SymbolKind kind, IdIndex ids, int index) {
-        return new Terminal(Equipment.of(kind, ids.getId(index), ids.getName(index)), "");
+    private Terminal createInjection(SymbolKind kind, IdIndex ids, int index) {
+        Equipment equipment = Equipment.of(kind, ids.getId(index), ids.getName(index));
+        return new Terminal(equipment, removeStationName(equipment.name()), "", kind == SymbolKind.SOURCE);
+    }
+
+    private String removeStationName(String name) {
+        return Names.removeWord(name, model.getStations().getName(station));
     }
 
     private static String getName(Branch branch) {

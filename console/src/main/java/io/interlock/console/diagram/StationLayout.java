@@ -43,6 +43,7 @@ public final class StationLayout {
                 modelHash,
                 page.getWidth(),
                 page.getHeight(),
+                page.switchyards,
                 page.wires,
                 page.symbols,
                 page.labels);

@@ -19,8 +19,8 @@ final class Vertex {
         }
     }
 
-    /** The end of a feeder: a line, a transformer winding, a source or a load. */
-    record Terminal(Equipment equipment, String detail) {}
+    /** The end of a feeder: a line, a transformer winding, a source or a load. Infeeds belong above a busbar. */
+    record Terminal(Equipment equipment, String label, String detail, boolean isInfeed) {}
 
     final String node;
     final String name;
