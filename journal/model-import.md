@@ -54,3 +54,8 @@ archives into temporary files. In 10,000 seeded mutations of an archive, each ga
 ## Cost
 
 Excluding PowSyBl's solvers, native libraries and tools removed 19 jars and 11 MB from the runtime class path.
+
+Wall time of `interlock model import`, JVM start included, on a shared 32-core machine at a load average of about 50: the French
+grid from bz2 took 16.4, 14.0 and 12.8 s and under 1 GB, and 12.5 s pinned to two cores. MiniGrid took 2.3 s, SmallGrid and
+Svedala 3.4 s, and ReliCapGrid 3.8 s. Each of the five then ran under `interlock up`, where one line was isolated and
+restored through the API with no refusal.
