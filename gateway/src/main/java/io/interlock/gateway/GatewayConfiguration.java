@@ -129,7 +129,7 @@ public record GatewayConfiguration(
             checkRange("eventLoopCount", eventLoopCount, 1, 256);
             checkRange("batchIntervalMs", batchIntervalMs, 1, 250);
             checkRange("probeIntervalMs", probeIntervalMs, 20, 1000);
-            checkRange("interrogationIntervalMs", interrogationIntervalMs, 100, 1000);
+            checkRange("interrogationIntervalMs", interrogationIntervalMs, 100, 500);
             checkRange("maxStationUpdatesPerSecond", maxStationUpdatesPerSecond, 1000, Integer.MAX_VALUE);
         }
 

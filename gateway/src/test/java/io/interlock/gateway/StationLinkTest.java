@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class StationLinkTest extends SimulatedGatewayTest {
-    private static final int MAX_UPDATES_PER_SECOND = 20_000;
+    private static final int MAX_UPDATES_PER_SECOND = 100_000;
 
     private FakeStation station;
 
@@ -115,7 +115,7 @@ class StationLinkTest extends SimulatedGatewayTest {
 
         @Test
         void replacesTooManyUnsentChangesByAGapAndASnapshot() {
-            station.sendUpdates(0, createToggles(1001));
+            station.sendUpdates(0, createToggles(5001));
             runForMs(10);
             assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, CLOSED);
             assertThat(countGaps(leader.getReports("A"))).isOne();
@@ -225,7 +225,7 @@ class StationLinkTest extends SimulatedGatewayTest {
 
         @Test
         void keepsACommandStatusAcrossAGapAndReportsTheEndOfAPendingCommand() {
-            station.sendUpdates(1, createToggles(1000));
+            station.sendUpdates(1, createToggles(5000));
             station.sendCommandUpdate("p1", "A.Q0", CommandState.COMMAND_STATE_ACCEPTED);
             gatewayProcess.pause();
             runForMs(10);

@@ -39,6 +39,7 @@ import picocli.CommandLine.Option;
  */
 @Command(name = "GatewayBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class GatewayBenchmark implements Callable<Integer> {
+    private static final Identity LEADER = new Identity(Identity.Role.REPLICA, "r1");
     private static final Identity GATEWAY = new Identity(Identity.Role.GATEWAY, "g1");
     private static final int WARM_UP_SECONDS = 10;
     private static final int LOAD_THREAD_COUNT = 4;
@@ -72,37 +73,43 @@ public final class GatewayBenchmark implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         ModelDefinition model = GridGenerator.generate(stationCount, 1);
         Catalog catalog = createCatalog(model);
-        CertificateIssuer issuer = CertificateIssuer.create(directory);
+        Stream<Identity> stationIdentities =
+                model.stations().stream().map(station -> new Identity(Identity.Role.STATION, station.id()));
+        CertificateIssuer.create(directory)
+                .writeTlsFiles(
+                        directory,
+                        Stream.concat(Stream.of(LEADER, GATEWAY), stationIdentities)
+                                .toList(),
+                        List.of());
         try (PortAllocator ports = new PortAllocator()) {
             String leaderAddress = "127.0.0.1:" + ports.allocatePorts(1);
             String gatewayAddress = "127.0.0.1:" + ports.allocatePorts(1);
             Map<String, LoadStation> stations = new ConcurrentHashMap<>();
             EventLoop leaderLoop = new NettyEventLoop("leader");
             MeasuringLeader leader = new MeasuringLeader(leaderLoop, model, catalog, stations);
-            createNetwork(issuer, new Identity(Identity.Role.REPLICA, "r1"))
+            createNetwork(LEADER)
                     .listen(
                             leaderLoop,
                             leaderAddress,
                             Framing.ofLengthPrefix(ReplicaToGateway.MAX_FRAME_BYTES),
                             () -> leader);
-            issuer.writeTlsFiles(directory, List.of(GATEWAY), List.of());
+
             GatewayProcess.start(new GatewayConfiguration(
                     GATEWAY.id(),
                     directory,
                     gatewayAddress,
-                    Map.of("r1", leaderAddress),
+                    Map.of(LEADER.id(), leaderAddress),
                     null,
                     null,
                     new GatewayConfiguration.Tuning(eventLoopCount, batchIntervalMs, null, null, Integer.MAX_VALUE)));
-            connectStations(catalog, issuer, gatewayAddress, stations);
+            connectStations(catalog, gatewayAddress, stations);
             leader.unlinkedStations.await();
             measureLoad(leader, List.copyOf(stations.values()));
         }
         return 0;
     }
 
-    private void connectStations(
-            Catalog catalog, CertificateIssuer issuer, String gatewayAddress, Map<String, LoadStation> stations) {
+    private void connectStations(Catalog catalog, String gatewayAddress, Map<String, LoadStation> stations) {
         List<NettyEventLoop> loops = Stream.generate(() -> new NettyEventLoop("load"))
                 .limit(LOAD_THREAD_COUNT)
                 .toList();
@@ -115,7 +122,7 @@ public final class GatewayBenchmark implements Callable<Integer> {
             int updatesPerFrame = (int) Math.ceil(updateRate / totalWeight / rank / LoadStation.FRAMES_PER_SECOND);
             LoadStation station = new LoadStation(loop, points, updatesPerFrame, (double) changeRate / updateRate);
             stations.put(points.station(), station);
-            createNetwork(issuer, new Identity(Identity.Role.STATION, points.station()))
+            createNetwork(new Identity(Identity.Role.STATION, points.station()))
                     .connect(
                             loop,
                             gatewayAddress,
@@ -155,8 +162,7 @@ public final class GatewayBenchmark implements Callable<Integer> {
                         - latenciesNs.getTotalCount());
     }
 
-    private Network createNetwork(CertificateIssuer issuer, Identity identity) {
-        issuer.writeTlsFiles(directory, List.of(identity), List.of());
+    private Network createNetwork(Identity identity) {
         return NettyNetwork.createWithTls(TlsFiles.locate(directory, identity));
     }
 

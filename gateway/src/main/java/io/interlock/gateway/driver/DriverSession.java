@@ -29,6 +29,7 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     private static final long TOKENS_PER_FRAME = 10;
 
     private static final int BYTES_PER_TOKEN = 32;
+    private static final int TOKENS_PER_CHANGE = 4;
     private static final int TOKENS_PER_DECLARED_POINT = 10;
 
     protected final DriverContext context;
@@ -115,6 +116,11 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     protected final void countUpdates(int updateCount) {
         frameTokenCount += updateCount;
         context.metrics().updates().increment(updateCount);
+    }
+
+    /** Charges the rate limit for an update that every replica must log and apply. */
+    protected final void countChange() {
+        frameTokenCount += TOKENS_PER_CHANGE;
     }
 
     protected final @Nullable StationStream getStream() {

@@ -122,7 +122,9 @@ final class StationLinkSession extends DriverSession {
         StationMessages.checkSequence("updates.first_sequence", updates.getFirstSequence(), stream.getSequence() + 1);
         StationMessages.checkUpdates(updates, stream.getImage());
         for (int offset = 0; offset < updates.getValuesCount(); offset++) {
-            stream.appendUpdate(updates.getPointIndices(offset), updates.getValues(offset));
+            if (stream.appendUpdate(updates.getPointIndices(offset), updates.getValues(offset))) {
+                countChange();
+            }
         }
         countUpdates(updates.getValuesCount());
     }

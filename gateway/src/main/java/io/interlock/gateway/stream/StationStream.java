@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Nothing is reported before the first watermark, by which replicas order the snapshots of different epochs.
  */
 public final class StationStream {
-    private static final int MIN_EVENT_CAPACITY = 512;
+    private static final int MIN_EVENT_CAPACITY = 4096;
     private static final int MAX_NAMED_POINTS = 5;
 
     private final Header header;
@@ -76,12 +76,14 @@ public final class StationStream {
         return sequence;
     }
 
-    /** Appends the event that sets point {@code index} to a {@link RawValue}. */
-    public synchronized void appendUpdate(int index, int rawValue) {
+    /** Appends the event that sets point {@code index} to a {@link RawValue}, and returns true if it is a change. */
+    public synchronized boolean appendUpdate(int index, int rawValue) {
         sequence++;
-        if (image.setRawValue(index, rawValue) && reserveCapacity()) {
+        boolean isChange = image.setRawValue(index, rawValue);
+        if (isChange && reserveCapacity()) {
             unsentChanges.add(new PointChange(sequence, image.getId(index), image.getValue(index)));
         }
+        return isChange;
     }
 
     /** Appends the event that sets the status of a command. */
