@@ -120,10 +120,15 @@ public final class ControlMessages {
     /**
      * The reply to {@code GET /counters}. Counts start with the grid process.
      *
+     * @param timeNs the monotonic clock of the grid process, for computing rates
      * @param sentUpdateCount point updates that left a station, counted once however many links carried them
      */
     public record Counters(
-            long sentUpdateCount, long executedCommandCount, int operatingDeviceCount, long accidentCount) {}
+            long timeNs,
+            long sentUpdateCount,
+            long executedCommandCount,
+            int operatingDeviceCount,
+            long accidentCount) {}
 
     private static void checkRange(String field, @Nullable Number value, int maximum) {
         if (value != null && !(value.doubleValue() >= 0 && value.doubleValue() <= maximum)) {

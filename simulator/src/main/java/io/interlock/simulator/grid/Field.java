@@ -23,6 +23,7 @@ import io.interlock.simulator.link.GridToHost;
 import io.interlock.simulator.link.HostToGrid;
 import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.transport.Cancellable;
+import io.interlock.transport.EventLoop;
 import java.nio.IntBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +43,7 @@ public final class Field {
     private static final double SILENT_FRACTION = 0.1;
     private static final double BAD_QUALITY_FRACTION = 0.005;
 
+    private final EventLoop loop;
     private final PointCatalog catalog;
     private final StationRegistry stations;
     private final Equipment equipment;
@@ -60,7 +62,8 @@ public final class Field {
      */
     public Field(SimulatorEnvironment environment, PointCatalog catalog, IntBuffer storedValues, boolean isManual) {
         this.catalog = catalog;
-        stations = new StationRegistry(environment.loop(), catalog, this::prepareStationStart);
+        loop = environment.loop();
+        stations = new StationRegistry(loop, catalog, this::prepareStationStart);
         equipment = new Equipment(catalog, storedValues, isManual, environment.eventListener(), stations::publishValue);
         drives = new Drives(environment, equipment, stations, isManual);
         disturbances = new Disturbances(environment, catalog, equipment);
@@ -68,10 +71,10 @@ public final class Field {
         listener = environment
                 .network()
                 .listen(
-                        environment.loop(),
+                        loop,
                         environment.gridAddress(),
                         GridToHost.FRAMING,
-                        () -> new HostConnection(environment.loop(), stations, this::startOperation));
+                        () -> new HostConnection(loop, stations, this::startOperation));
     }
 
     public ModelDefinition getModel() {
@@ -184,6 +187,7 @@ public final class Field {
     public CompletableFuture<Counters> collectCounters() {
         return awaitConnectedStations()
                 .thenApply(unused -> new Counters(
+                        loop.getMonotonicTimeNs(),
                         stations.getSentUpdateCount(),
                         drives.getExecutedCommandCount(),
                         drives.getOperatingDeviceCount(),

@@ -36,7 +36,7 @@ public final class Benchmark {
     private final SimulatorClient simulator;
     private final Map<String, Long> processIds;
 
-    private record Measurement(double seconds, long movementCount, long updateCount, List<ProcessUsage> processes) {}
+    private record Measurement(double seconds, double movementRate, double updateRate, List<ProcessUsage> processes) {}
 
     /** {@code processIds} names processes to measure besides the replicas and gateways of {@code cluster}. */
     public Benchmark(
@@ -103,10 +103,11 @@ public final class Benchmark {
         Thread.sleep(Duration.ofSeconds(durationSeconds));
         List<ProcessUsage> processes = monitor.measureProcesses();
         Counters counters = simulator.getCounters();
+        double fieldSeconds = (counters.timeNs() - initialCounters.timeNs()) / 1e9;
         return new Measurement(
                 (System.nanoTime() - startTimeNs) / 1e9,
-                counters.executedCommandCount() - initialCounters.executedCommandCount(),
-                counters.sentUpdateCount() - initialCounters.sentUpdateCount(),
+                (counters.executedCommandCount() - initialCounters.executedCommandCount()) / fieldSeconds,
+                (counters.sentUpdateCount() - initialCounters.sentUpdateCount()) / fieldSeconds,
                 processes);
     }
 
@@ -153,9 +154,6 @@ public final class Benchmark {
         long decisionCount = commandCount + outcomes.dispatchedCount() + outcomes.voidedCount();
         double seconds = measurement.seconds();
         return new Rates(
-                commandCount / seconds,
-                decisionCount / seconds,
-                measurement.movementCount() / seconds,
-                measurement.updateCount() / seconds);
+                commandCount / seconds, decisionCount / seconds, measurement.movementRate(), measurement.updateRate());
     }
 }

@@ -98,6 +98,7 @@ final class ControlDesk {
     Decision expectRefusal(Answer answer, ReasonCode expectedReason) {
         Decision decision = answer.decision();
         printAnswer(answer);
+        narrator.printReasons(decision.reasons(), expectedReason);
         requireOutcome(
                 decision.outcome() == Outcome.REFUSED
                         && decision.reasons().stream().anyMatch(reason -> reason.code() == expectedReason),
@@ -152,7 +153,12 @@ final class ControlDesk {
                         Narrator.formatName(decision.action()),
                         deviceNames.get(decision.device()),
                         getStationName(decision.station()));
-        narrator.printDecision(decision, request, answer.latency());
+        narrator.printAnswer(
+                decision.user(),
+                request,
+                decision.outcome().name(),
+                decision.outcome() != Outcome.REFUSED,
+                answer.latency());
     }
 
     private static String getPermitId(Answer answer) {

@@ -1,9 +1,10 @@
 package io.interlock.workload.demo;
 
-import io.interlock.core.api.Decision;
-import io.interlock.core.api.Outcome;
 import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.ReasonCode;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -44,16 +45,25 @@ public final class Narrator {
         printTitle(sceneCount + ". " + title);
     }
 
-    void printDecision(Decision decision, String request, String detail) {
-        printAnswer(decision.user(), request, decision.outcome().name(), decision.outcome() != Outcome.REFUSED, detail);
-        for (Reason reason : decision.reasons()) {
-            String text = "%s (%s, %s): %s"
-                    .formatted(
-                            reason.code(), formatName(reason.mode()), formatName(reason.certainty()), reason.message());
-            WRAPPED_LINE
-                    .matcher(text)
-                    .results()
-                    .forEach(line -> printLine(INDENT + "    " + applyStyle(YELLOW, line.group())));
+    /** Prints the reason with {@code mainCode} in full, and only the codes of the others. */
+    void printReasons(List<Reason> reasons, ReasonCode mainCode) {
+        List<String> otherCodes = new ArrayList<>();
+        for (Reason reason : reasons) {
+            if (reason.code() == mainCode) {
+                printDetail(
+                        YELLOW,
+                        "%s (%s, %s): %s"
+                                .formatted(
+                                        mainCode,
+                                        formatName(reason.mode()),
+                                        formatName(reason.certainty()),
+                                        reason.message()));
+            } else {
+                otherCodes.add(reason.code().name());
+            }
+        }
+        if (!otherCodes.isEmpty()) {
+            printDetail(DIM, "Also: " + String.join(", ", otherCodes));
         }
     }
 
@@ -75,6 +85,13 @@ public final class Narrator {
 
     static String formatName(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    private void printDetail(String ansiCode, String text) {
+        WRAPPED_LINE
+                .matcher(text)
+                .results()
+                .forEach(line -> printLine(INDENT + "    " + applyStyle(ansiCode, line.group())));
     }
 
     private String applyStyle(String ansiCode, String text) {

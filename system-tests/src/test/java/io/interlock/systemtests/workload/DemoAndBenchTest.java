@@ -1,0 +1,61 @@
+package io.interlock.systemtests.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.protocol.codec.Json;
+import io.interlock.systemtests.harness.Cli;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DemoAndBenchTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void demoShowsEveryExpectedOutcome() {
+        assertThat(Cli.runSuccessfully("demo", "--stations", 40))
+                .contains("EARTH_NOT_ISOLATED", "kill -9", "Every outcome was as expected");
+    }
+
+    @Test
+    void workloadCausesAccidentsOnlyWithoutRules() throws IOException {
+        JsonNode checked = runBench(Map.of(), 0);
+        assertThat(checked.at("/safety/accidentCount").asInt(-1)).isZero();
+        assertThat(checked.at("/rates/deviceMovements").asDouble()).isPositive();
+        assertThat(checked.at("/outcomes/refusedCount").asInt()).isPositive();
+
+        JsonNode unchecked = runBench(
+                ReasonCode.RULES.stream().collect(Collectors.toMap(ReasonCode::name, rule -> "DO_NOT_CHECK")), 1);
+        assertThat(unchecked.at("/safety/accidentCount").asInt()).isPositive();
+    }
+
+    @Test
+    void benchRejectsOptionsThatCannotApplyToRunningCluster() {
+        Cli.Result result = Cli.runCommand("bench", "--cluster", "cluster.json", "--rules", "rules.json");
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.output()).contains("--cluster cannot be combined with --rules");
+    }
+
+    private JsonNode runBench(Map<String, String> ruleModes, int expectedExitCode) throws IOException {
+        Path rulesFile = directory.resolve("rules.json");
+        Json.write(rulesFile, Map.of("modes", ruleModes));
+        Cli.Result result = Cli.runCommand(
+                "bench",
+                "--stations=40",
+                "--update-rate=5000",
+                "--warm-up=0",
+                "--duration=12",
+                "--json",
+                "--rules",
+                rulesFile);
+        assertThat(result.exitCode()).as(result.output()).isEqualTo(expectedExitCode);
+        return Json.getMapper()
+                .readTree(result.output().substring(result.output().indexOf('{')));
+    }
+}
