@@ -40,19 +40,28 @@ public final class CertificateIssuer {
     public void writeTlsFiles(Path tlsDirectory, List<Identity> identities, List<String> hosts) {
         FileAccess.writeAtomically(
                 tlsDirectory.resolve(CERTIFICATE_FILE_NAME),
-                authority.getCredentials().certificatePem().getBytes(StandardCharsets.US_ASCII));
+                encodePem(authority.getCredentials().certificatePem()));
+        // An fsync for each of thousands of stations takes half a minute, and a lost file can be issued again.
         identities.parallelStream().forEach(identity -> {
             TlsFiles files = TlsFiles.locate(tlsDirectory, identity);
-            writeCredentials(authority.issueCertificate(identity, hosts), files.certificate(), files.privateKey());
+            Credentials credentials = authority.issueCertificate(identity, hosts);
+            FileAccess.writeUnsynced(
+                    files.privateKey(), encodePem(credentials.privateKeyPem()), FileAccess.SECRET_PERMISSIONS);
+            FileAccess.writeUnsynced(
+                    files.certificate(), encodePem(credentials.certificatePem()), FileAccess.DEFAULT_PERMISSIONS);
         });
     }
 
     private static void writeCredentials(Credentials credentials, Path certificateFile, Path keyFile) {
-        FileAccess.writeSecret(keyFile, credentials.privateKeyPem().getBytes(StandardCharsets.US_ASCII));
-        FileAccess.writeAtomically(certificateFile, credentials.certificatePem().getBytes(StandardCharsets.US_ASCII));
+        FileAccess.writeSecret(keyFile, encodePem(credentials.privateKeyPem()));
+        FileAccess.writeAtomically(certificateFile, encodePem(credentials.certificatePem()));
     }
 
     private static String readPem(Path file) {
         return new String(FileAccess.readBytes(file, MAX_PEM_BYTES), StandardCharsets.US_ASCII);
+    }
+
+    private static byte[] encodePem(String pem) {
+        return pem.getBytes(StandardCharsets.US_ASCII);
     }
 }

@@ -14,6 +14,9 @@ import java.util.Objects;
 
 /** Whole-file reads with a size limit, and durable writes that never leave a partial file. */
 public final class FileAccess {
+    public static final String DEFAULT_PERMISSIONS = "rw-r--r--";
+    public static final String SECRET_PERMISSIONS = "rw-------";
+
     private FileAccess() {}
 
     public static byte[] readBytes(Path file, int maxBytes) {
@@ -32,12 +35,17 @@ public final class FileAccess {
 
     /** Replaces {@code file}, creating its directory if needed. */
     public static void writeAtomically(Path file, byte[] content) {
-        replaceFile(file, content, "rw-r--r--");
+        replaceFile(file, content, DEFAULT_PERMISSIONS, true);
     }
 
     /** As {@link #writeAtomically}, for a file that only its owner may read. */
     public static void writeSecret(Path file, byte[] content) {
-        replaceFile(file, content, "rw-------");
+        replaceFile(file, content, SECRET_PERMISSIONS, true);
+    }
+
+    /** Replaces {@code file} without waiting for the disk, for content that can be created again. */
+    public static void writeUnsynced(Path file, byte[] content, String permissions) {
+        replaceFile(file, content, permissions, false);
     }
 
     /** Flushes a file or a directory to its device. */
@@ -47,7 +55,7 @@ public final class FileAccess {
         }
     }
 
-    private static void replaceFile(Path file, byte[] content, String permissions) {
+    private static void replaceFile(Path file, byte[] content, String permissions, boolean isDurable) {
         try {
             Path directory = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
             Files.createDirectories(directory);
@@ -58,9 +66,13 @@ public final class FileAccess {
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
             try {
                 Files.write(temporaryFile, content);
-                syncPath(temporaryFile);
+                if (isDurable) {
+                    syncPath(temporaryFile);
+                }
                 Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-                syncPath(directory);
+                if (isDurable) {
+                    syncPath(directory);
+                }
             } finally {
                 Files.deleteIfExists(temporaryFile);
             }
