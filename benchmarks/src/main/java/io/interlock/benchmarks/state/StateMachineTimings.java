@@ -1,5 +1,6 @@
 package io.interlock.benchmarks.state;
 
+import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
@@ -14,6 +15,8 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.RuleMode;
 import io.interlock.core.rules.RuleModes;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
@@ -38,7 +41,10 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.function.LongSupplier;
 
-/** Times the operations that run on a replica's state thread. Arguments: station count, outstanding permit count. */
+/**
+ * Times the operations of the state machine. Arguments: the station count, the outstanding permit count, and whether
+ * rules stay enabled after the schedules (true or false). Without rules, the state machine's own cost remains.
+ */
 public final class StateMachineTimings {
     private static final int SCHEDULE_STEP_COUNT = 200;
     private static final int HOLD_COUNT = 200;
@@ -69,7 +75,21 @@ public final class StateMachineTimings {
     public static void main(String[] args) {
         StateMachineTimings timings = new StateMachineTimings(Integer.parseInt(args[0]));
         timings.timeSchedules();
+        if (!Boolean.parseBoolean(args[2])) {
+            timings.disableRules();
+        }
         timings.timeStateThread(Integer.parseInt(args[1]));
+    }
+
+    private void disableRules() {
+        for (ReasonCode rule : ReasonCode.RULES) {
+            AdminAction action = new AdminAction.SetRuleMode(rule, RuleMode.DO_NOT_CHECK, null, null);
+            approveChange(submitRequest("first", new Request.ProposeChange(null, action, "timing")));
+        }
+    }
+
+    private void approveChange(Resource change) {
+        submitRequest("second", new Request.ApproveChange(null, ((AdminChange) change).id(), null));
     }
 
     private void timeSchedules() {
@@ -95,7 +115,7 @@ public final class StateMachineTimings {
         while (state.getOutstandingPermitCount() < permitCount) {
             requestRandomPermit(random.nextBoolean());
         }
-        printDurations("decide and cancel a command", 20_000, this::decideAndCancel);
+        printDurations("decide and cancel a command", 3_000, this::decideAndCancel);
         printDurations("one watermark of every station", 200, this::sendWatermarks);
         printDurations("copy", 200, state::copy);
         printDurations("create a snapshot", 200, state::createSnapshot);
@@ -104,11 +124,11 @@ public final class StateMachineTimings {
                 HOLD_COUNT,
                 () -> submitRequest(
                         "first", new Request.AddTag(null, TagKind.HOLD, null, null, selectLine(), "timing")));
-        printDurations("decide and cancel with 200 holds", 20_000, this::decideAndCancel);
+        printDurations("decide and cancel with 200 holds", 3_000, this::decideAndCancel);
         EncodedModel model = state.getEncodedModel();
         printSamples("activate a model", 10, () -> {
-            AdminChange change = (AdminChange) submitRequest("first", new Request.ProposeModel(null, model, "timing"));
-            return measureDurationNs(() -> submitRequest("second", new Request.ApproveChange(null, change.id(), null)));
+            Resource change = submitRequest("first", new Request.ProposeModel(null, model, "timing"));
+            return measureDurationNs(() -> approveChange(change));
         });
         printDurations("first commands after activation", 100, this::decideAndCancel);
         for (Object value : List.of(definition, model, state.createSnapshot())) {

@@ -49,15 +49,13 @@ final class BusbarPlanner {
                 plan.tryOptionalSequence(selector, () -> restoration.closeSwitches(collectBay(selector)));
             }
         }
-        if (!restoration.connectEnds()) {
-            return false;
-        }
+
         for (int selector : transferredSelectors) {
             for (int current : findTransferSelectors(selector).toArray()) {
                 plan.tryOptionalSequence(selector, () -> transferCircuit(current, selector));
             }
         }
-        return true;
+        return restoration.connectEnds();
     }
 
     private boolean transferCircuit(int selector, int alternative) {

@@ -6,12 +6,14 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.User;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.rules.RuleMode;
 import io.interlock.core.state.table.TagTable;
+import io.interlock.core.topology.Command;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -103,10 +105,7 @@ final class TagDecider {
                                 .map(tracked -> describePermit(tracked.getPermit(), "move the device"))
                                 .toList();
             }
-            case HOLD ->
-                Stream.ofNullable(checker.findEnergizingPermit(model.getNodeSection(target)))
-                        .map(permit -> describePermit(permit, "energize the section"))
-                        .toList();
+            case HOLD -> findHoldObstacles(checker, model.getNodeSection(target));
             case PORTABLE_EARTH ->
                 checker.getRuleChecker().checkPortableEarth(target).stream()
                         // No switching can clear EARTH_BOUNDARY_LOAD, and a tag has no override.
@@ -115,6 +114,26 @@ final class TagDecider {
                         .map(Reason::message)
                         .toList();
         };
+    }
+
+    private List<String> findHoldObstacles(SafetyChecker checker, int section) {
+        Permit permit = checker.findEnergizingPermit(section);
+        if (permit != null) {
+            return List.of(describePermit(permit, "energize the section"));
+        }
+        // The direction of a pending command is unknown, so it counts as a close.
+        return context.getTables().stations().getStreams().stream()
+                .flatMap(stream -> stream.pendingDevices().stream())
+                .mapToInt(model.getPoints()::requireIndex)
+                .filter(device -> model.isSwitch(device)
+                        && checker.getRuleChecker()
+                                        .findEnergizedSections(
+                                                new Command(device, Action.CLOSE, false), new int[] {section})
+                                        .length
+                                > 0)
+                .mapToObj(device ->
+                        "A command pending on " + model.describePoint(device) + " may still energize the section.")
+                .toList();
     }
 
     private static String describePermit(Permit permit, String effect) {

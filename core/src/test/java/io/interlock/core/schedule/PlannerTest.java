@@ -67,6 +67,25 @@ class PlannerTest {
                 .containsExactly("S1.132.BC.Q0", "S1.132.BC.Q0");
     }
 
+    /** G1 - bus1 -[C1]- -(C0)- -[C2]- bus2, and a load whose selector Q2 is normally on bus2 but has moved to Q1. */
+    @Test
+    void closesANormallyOpenCouplerToTransferACircuitBack() {
+        TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G1", "bus1")
+                .addDisconnector("C1", "bus1", "c1", Position.CLOSED)
+                .addBreaker("C0", "c1", "c2", Position.OPEN)
+                .addDisconnector("C2", "c2", "bus2", Position.CLOSED)
+                .addDisconnector("Q1", "bus1", "bay", Position.OPEN)
+                .addDisconnector("Q2", "bus2", "bay", Position.CLOSED)
+                .addBreaker("Q0", "bay", "load", Position.CLOSED)
+                .addLoad("D", "load")
+                .buildDefinition());
+        interlock.changePoint("Q1", PointValue.CLOSED);
+        interlock.changePoint("Q2", PointValue.OPEN);
+        Plan plan = Planner.createPlan(interlock.getState(), new PlanRequest(RESTORE, BUSBAR, "bus2"));
+        assertThat(plan.steps()).extracting(ScheduleStep::device).containsExactly("C0", "Q2", "Q1");
+    }
+
     @Test
     void restoresALineToTheOtherBusbarWhileItsOwnIsEarthed() {
         GeneratedGrid grid = new GeneratedGrid(10, 1);

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.TagKind;
 import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -82,6 +84,11 @@ class LogValidityTest {
         Decision refusal = interlock.requestPermit("bob", "tie2", CLOSE);
         assertRefused(refusal, ReasonCode.UNSYNCHRONIZED_PARALLEL);
         assertThat(refusal.decisionId()).startsWith("d-2-");
+        assertRejected(
+                Rejection.Kind.CONFLICT,
+                "pending",
+                () -> interlock.submitRequest(
+                        "bob", new Request.AddTag(null, TagKind.HOLD, null, null, "TIE", "test")));
         interlock.sendReports("g1", interlock.createSnapshotReport("A"));
         assertAccepted(interlock.requestPermit("bob", "tie2", CLOSE));
     }
