@@ -25,6 +25,8 @@ class RandomFaultsTest {
     /** The guarantees assume at most one bad disk at a time. It stays bad until the cluster has converged. */
     private String badDiskId;
 
+    private boolean isChangingMembership;
+
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
         return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seeds", 100));
@@ -36,13 +38,20 @@ class RandomFaultsTest {
         runSimulation(seed);
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsOneHistoryWhileMembersAreRemovedAndAdded(long seed) {
+        isChangingMembership = true;
+        runSimulation(seed);
+    }
+
     @Test
     void repeatsTheExecutionOfASeed() {
         assertThat(new RandomFaultsTest().runSimulation(7)).isEqualTo(runSimulation(7));
     }
 
     private long runSimulation(long seed) {
-        cluster = new SimulatedCluster(seed, new int[] {3, 5, 3, 5, 4}[(int) (seed % 5)]);
+        cluster = new SimulatedCluster(seed, isChangingMembership ? 5 : new int[] {3, 5, 3, 5, 4}[(int) (seed % 5)]);
         random = cluster.world.createRandom();
         cluster.isExpectedFailure = message -> message.endsWith("Input/output error");
         cluster.snapshotIntervalEntries = random.nextInt(20, 400);
@@ -53,6 +62,9 @@ class RandomFaultsTest {
         for (int i = 0; i < FAULT_COUNT; i++) {
             injectFault(chooseReplica());
             checkReadBarrier(chooseReplica());
+            if (isChangingMembership) {
+                requestMembership(random.nextBoolean() ? "r1" : "r2", random.nextBoolean());
+            }
             cluster.runForMs(random.nextInt(random.nextBoolean() ? 20 : 400));
         }
         healAndConverge();
@@ -98,6 +110,23 @@ class RandomFaultsTest {
             case 15, 16, 17 -> cluster.world.heal();
             case 18, 19 -> cluster.replicas.values().forEach(paused -> paused.process.resume());
             default -> restartReplicas();
+        }
+    }
+
+    private void requestMembership(String id, boolean isMember) {
+        cluster.findLeader()
+                .ifPresent(leader -> leader.process.execute(() -> {
+                    var unused = isMember
+                            ? leader.log.addMember(id, SimulatedCluster.formatAddress(id))
+                            : leader.log.removeMember(id);
+                }));
+    }
+
+    private void addRemovedMembers() {
+        for (int attempt = 0; attempt < 20; attempt++) {
+            cluster.waitUntil(() -> cluster.findLeader().isPresent());
+            requestMembership(attempt % 2 == 0 ? "r1" : "r2", true);
+            cluster.runForMs(100);
         }
     }
 
@@ -147,6 +176,9 @@ class RandomFaultsTest {
         cluster.runForMs(1);
         while (cluster.listLiveReplicas().size() < cluster.replicas.size()) {
             restartReplicas();
+        }
+        if (isChangingMembership) {
+            addRemovedMembers();
         }
         cluster.awaitConvergence();
         cluster.runForMs(500);

@@ -8,7 +8,7 @@ import java.util.Deque;
  * Finds the longest time in which a request was waiting and no request was answered. The plain distance between answers
  * would mostly measure the idle time between random arrivals. Exchanges must arrive in the order of their answers.
  */
-final class GapDetector {
+public final class GapDetector {
     private static final int MAX_SILENCE_COUNT = 10_000;
 
     /** Intervals between consecutive answers that could still contain a longer gap, newest first. */
@@ -19,11 +19,11 @@ final class GapDetector {
 
     private record Silence(long startTimeNs, long endTimeNs) {}
 
-    GapDetector(long startTimeNs) {
+    public GapDetector(long startTimeNs) {
         lastAnswerTimeNs = startTimeNs;
     }
 
-    void recordExchange(Exchange exchange) {
+    public void recordExchange(Exchange exchange) {
         Silence current = new Silence(lastAnswerTimeNs, exchange.answerTimeNs());
         silences.addFirst(current);
         for (Silence silence : silences) {
@@ -43,7 +43,7 @@ final class GapDetector {
         }
     }
 
-    double getLongestGapMs() {
+    public double getLongestGapMs() {
         return Math.round(longestGapNs / 1e3) / 1e3;
     }
 }
