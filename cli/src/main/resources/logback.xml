@@ -2,6 +2,11 @@
 <!-- Logs go to standard error. INTERLOCK_LOG_FORMAT is "text" or "json" (one object a line). -->
 <configuration>
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
+  <turboFilter class="ch.qos.logback.classic.turbo.MDCFilter">
+    <MDCKey>phase</MDCKey>
+    <Value>warm-up</Value>
+    <OnMatch>DENY</OnMatch>
+  </turboFilter>
   <appender name="text" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>

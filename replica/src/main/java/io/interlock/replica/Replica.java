@@ -67,7 +67,7 @@ public final class Replica implements LogListener {
         executor = new OperationExecutor(context);
         archiveCopier = new ArchiveCopier(
                 loop, environment.backgroundExecutor(), environment.archive(), this::sendMessage, this::listPeerIds);
-        verifier = new FollowerVerifier(context.metrics());
+        verifier = new FollowerVerifier(loop, context.metrics());
         gateways = new GatewayEndpoint(context);
         statusTracker = new StatusTracker(environment, context.committed(), bounds, context.metrics());
         service = new LocalReplicaService(context, router, statusTracker);

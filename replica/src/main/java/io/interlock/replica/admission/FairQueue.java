@@ -51,6 +51,10 @@ public final class FairQueue<T> {
         return item;
     }
 
+    public int getSize() {
+        return size;
+    }
+
     public boolean isEmpty() {
         return size == 0;
     }

@@ -5,7 +5,9 @@ import io.interlock.core.state.DecisionVerifier;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.replica.admission.TimeBudget;
 import io.interlock.replica.monitoring.ReplicaMetrics;
+import io.interlock.transport.EventLoop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,19 +15,32 @@ import org.slf4j.LoggerFactory;
 public final class FollowerVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowerVerifier.class);
 
-    private final ReplicaMetrics metrics;
+    /** Under overload a follower checks only a sample, so that it keeps up. The offline audit checks the rest. */
+    private static final int TIME_SHARE_DIVISOR = 4;
 
-    public FollowerVerifier(ReplicaMetrics metrics) {
+    private final EventLoop loop;
+    private final ReplicaMetrics metrics;
+    private final TimeBudget timeBudget;
+
+    public FollowerVerifier(EventLoop loop, ReplicaMetrics metrics) {
+        this.loop = loop;
         this.metrics = metrics;
+        timeBudget = new TimeBudget(TIME_SHARE_DIVISOR, loop.getMonotonicTimeNs());
     }
 
     /** Checks {@code entry} against the state before it. A mismatch raises an alarm; the logged outcome stands. */
     public void verifyEntry(InterlockState predecessor, LogEntry entry) {
-        if (entry.predecessorVersion() != predecessor.getVersion()
-                || !(entry.content() instanceof EntryContent.Answer answer)
-                || !(answer.receipt().reply() instanceof Decision decision)) {
-            return;
+        long startNs = loop.getMonotonicTimeNs();
+        if (entry.predecessorVersion() == predecessor.getVersion()
+                && entry.content() instanceof EntryContent.Answer answer
+                && answer.receipt().reply() instanceof Decision decision
+                && !timeBudget.isExhausted(startNs)) {
+            verifyDecision(predecessor, entry, decision);
+            timeBudget.chargeInterval(startNs, loop.getMonotonicTimeNs());
         }
+    }
+
+    private void verifyDecision(InterlockState predecessor, LogEntry entry, Decision decision) {
         metrics.verifiedDecisions().increment();
         try {
             String mismatch = DecisionVerifier.findMismatch(predecessor, entry);

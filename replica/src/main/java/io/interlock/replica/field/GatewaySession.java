@@ -1,10 +1,9 @@
 package io.interlock.replica.field;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.replica.admission.TimeBudget;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.EventLoop;
@@ -23,18 +22,16 @@ final class GatewaySession implements ConnectionHandler {
     private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
 
     /** A gateway may use one part in this many of the state thread's time, after a burst. */
-    private static final long TIME_SHARE_DIVISOR = 2;
-
-    private static final long MAX_BURST_NS = MILLISECONDS.toNanos(10);
+    private static final int TIME_SHARE_DIVISOR = 2;
 
     private final GatewayEndpoint endpoint;
     private final EventLoop loop;
+    private final TimeBudget timeBudget;
 
     private @Nullable Connection connection;
     private String gatewayId = "";
     private int uncommittedBatchCount;
     private long uncommittedBytes;
-    private long chargedUntilNs;
     private boolean isThrottled;
     private boolean isReading = true;
     private boolean isCatalogPending;
@@ -43,7 +40,7 @@ final class GatewaySession implements ConnectionHandler {
     GatewaySession(GatewayEndpoint endpoint, EventLoop loop) {
         this.endpoint = endpoint;
         this.loop = loop;
-        chargedUntilNs = loop.getMonotonicTimeNs();
+        timeBudget = new TimeBudget(TIME_SHARE_DIVISOR, loop.getMonotonicTimeNs());
     }
 
     @Override
@@ -66,12 +63,10 @@ final class GatewaySession implements ConnectionHandler {
         silentIntervalCount = 0;
         endpoint.handleMessage(this, BinaryCodec.decode(payload, GatewayToReplica.class), payload.length);
         long endNs = loop.getMonotonicTimeNs();
-        chargedUntilNs = startNs + Math.max(0, chargedUntilNs - startNs) + TIME_SHARE_DIVISOR * (endNs - startNs);
-        if (!isThrottled && chargedUntilNs - endNs > MAX_BURST_NS) {
-            // A pause of this process during a frame must not be charged in full, so the debt is capped.
-            chargedUntilNs = endNs + MAX_BURST_NS;
+        timeBudget.chargeInterval(startNs, endNs);
+        if (!isThrottled && timeBudget.isExhausted(endNs)) {
             setThrottled(true);
-            loop.schedule(MAX_BURST_NS, () -> setThrottled(false));
+            loop.schedule(TimeBudget.WINDOW_NS, () -> setThrottled(false));
         }
     }
 

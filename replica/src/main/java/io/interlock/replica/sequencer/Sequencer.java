@@ -1,5 +1,7 @@
 package io.interlock.replica.sequencer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
@@ -29,6 +31,10 @@ import java.util.function.Consumer;
  */
 public final class Sequencer {
     private static final int MAX_REQUESTS_PER_PASS = 32;
+    private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(1);
+
+    /** Behind a backlog, a request that has waited this long would be answered late, and would make later ones late. */
+    private static final long MAX_QUEUE_DELAY_MS = 200;
 
     /** Holds what three replicas admit of one user. */
     private static final int QUEUE_CAPACITY_FACTOR = 3;
@@ -42,7 +48,12 @@ public final class Sequencer {
     private boolean isPassScheduled;
     private boolean isClosed;
 
-    private record QueuedRequest(Submission submission, long deadlineLogTimeMs, Consumer<OperationResult> callback) {}
+    private record QueuedRequest(
+            Submission submission,
+            boolean isUrgent,
+            long arrivalLogTimeMs,
+            long deadlineLogTimeMs,
+            Consumer<OperationResult> callback) {}
 
     /** Starts the term of {@code clock}. The committed state must include the whole log. */
     public Sequencer(ReplicaContext context, LogClock clock, long incarnation) {
@@ -74,8 +85,10 @@ public final class Sequencer {
         }
         boolean isUrgent = RequestPriority.isUrgent(
                 submission.request(), speculative.getState().getModel());
-        QueuedRequest evicted =
-                queue.add(submission.user(), isUrgent, new QueuedRequest(submission, deadlineLogTimeMs, callback));
+        QueuedRequest evicted = queue.add(
+                submission.user(),
+                isUrgent,
+                new QueuedRequest(submission, isUrgent, speculative.readLogTimeMs(), deadlineLogTimeMs, callback));
         if (evicted != null) {
             shedRequest(evicted, "The leader's request queue is full");
         }
@@ -128,7 +141,12 @@ public final class Sequencer {
         if (isClosed) {
             return;
         }
-        for (int count = 0; count < MAX_REQUESTS_PER_PASS && canDecideRequest(); count++) {
+        long startNs = context.getLoop().getMonotonicTimeNs();
+        for (int count = 0;
+                count < MAX_REQUESTS_PER_PASS
+                        && canDecideRequest()
+                        && context.getLoop().getMonotonicTimeNs() - startNs < MAX_PASS_DURATION_NS;
+                count++) {
             handleRequest(Objects.requireNonNull(queue.poll()));
         }
         pipeline.appendOpenBatch();
@@ -150,6 +168,10 @@ public final class Sequencer {
             replayReceipt(request, original);
         } else if (speculative.readLogTimeMs() > request.deadlineLogTimeMs()) {
             shedRequest(request, "The deadline of the request passed before the leader could decide it");
+        } else if (!request.isUrgent()
+                && queue.getSize() > MAX_REQUESTS_PER_PASS
+                && speculative.readLogTimeMs() - request.arrivalLogTimeMs() > MAX_QUEUE_DELAY_MS) {
+            shedRequest(request, "The request waited more than " + MAX_QUEUE_DELAY_MS + " ms at the leader");
         } else {
             long startNs = context.getLoop().getMonotonicTimeNs();
             decideRequest(request);

@@ -1,5 +1,7 @@
 package io.interlock.replica.admission;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Objects;
@@ -42,6 +44,20 @@ class AdmissionTest {
         assertThat(acquireAll(limiter, "alice", true)).isEqualTo(100);
         limiter.release("carol");
         assertThat(acquireAll(limiter, "carol", false)).isOne();
+    }
+
+    @Test
+    void timeBudgetLimitsAGreedyActivityToItsShare() {
+        TimeBudget budget = new TimeBudget(4, 0);
+        int usedMs = 0;
+        for (long nowNs = 0; nowNs < SECONDS.toNanos(1); nowNs += MILLISECONDS.toNanos(1)) {
+            if (!budget.isExhausted(nowNs)) {
+                budget.chargeInterval(nowNs, nowNs + MILLISECONDS.toNanos(1));
+                usedMs++;
+            }
+        }
+
+        assertThat(usedMs).isBetween(245, 260);
     }
 
     private static long acquireAll(AdmissionLimiter limiter, String user, boolean isUrgent) {

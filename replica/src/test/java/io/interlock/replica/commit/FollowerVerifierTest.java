@@ -21,6 +21,7 @@ import io.interlock.core.topology.Reading;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.monitoring.ReplicaMetrics;
+import io.interlock.transport.simulation.SimulatedWorld;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,7 @@ class FollowerVerifierTest {
                 .decideRequest(
                         new Submission("alice", new Request.Command("key", "Q0", Action.CLOSE, false, null, false)));
         ReplicaMetrics metrics = ReplicaMetrics.registerMeters(new SimpleMeterRegistry());
-        FollowerVerifier verifier = new FollowerVerifier(metrics);
+        FollowerVerifier verifier = new FollowerVerifier(new SimulatedWorld(1).startProcess("follower"), metrics);
 
         verifier.verifyEntry(predecessor, entries.getLast());
         assertThat(metrics.verificationMismatches().count()).isZero();

@@ -8,6 +8,7 @@ import io.interlock.archive.store.RocksDbStore;
 import io.interlock.replica.Replica;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaSettings;
+import io.interlock.replica.warmup.ReplicaWarmUp;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicatedLogs;
 import io.interlock.replication.ReplicationEnvironment;
@@ -82,12 +83,14 @@ public final class ReplicaProcess implements AutoCloseable {
 
     private void startServices(ReplicaConfiguration configuration) {
         ReplicaSettings settings = configuration.createReplicaSettings();
+        CompletableFuture<?> warmUp = CompletableFuture.supplyAsync(ReplicaWarmUp::exerciseCommandPath);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         ReplicaEnvironment environment = createEnvironment(configuration, registry);
         new JvmMemoryMetrics().bindTo(registry);
         new DiskSpaceMetrics(configuration.dataDirectory().toFile()).bindTo(registry);
         Replica replica = Replica.start(settings, environment);
         addAsynchronousShutdown(replica::stop);
+        warmUp.join();
         resources.add(ApiServer.start(configuration.http(), replica.getService(), registry));
         addAsynchronousShutdown(() -> CompletableFuture.completedFuture(environment.log())
                 .thenComposeAsync(ReplicatedLog::transferLeadership, environment.stateLoop()));
