@@ -29,7 +29,7 @@ public interface ReplicatedLog {
     CompletableFuture<Void> awaitReadBarrier();
 
     /**
-     * Sends {@code payload} to {@link LogListener#onMessage} of {@code replicaId}, at most once. It is lost if the
+     * Sends {@code payload} to {@link LogListener#onMessage} of another replica, at most once. It is lost if the
      * replica is unreachable. Messages up to 64 KiB keep their order; larger ones use a separate connection.
      */
     void sendMessage(String replicaId, byte[] payload);

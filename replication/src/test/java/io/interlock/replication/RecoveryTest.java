@@ -7,6 +7,7 @@ import io.interlock.replication.storage.SimulatedStorage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,18 @@ class RecoveryTest {
     @Test
     void stopsOnAFailedSync() {
         assertLeaderStops((replica, disk) -> disk.failSyncs(), "the storage simulated-disk failed: Input/output error");
+    }
+
+    @Test
+    void stopsOnASyncThatNeverReturns() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        cluster.isExpectedFailure = message -> true;
+
+        cluster.getDisk("r1").setMaxLatencyNs(TimeUnit.HOURS.toNanos(1));
+        cluster.runForMs(61_000);
+
+        assertThat(cluster.replicas.get("r1").fatalError).endsWith("a sync of the log timed out");
+        cluster.awaitConvergence();
     }
 
     @Test

@@ -280,6 +280,7 @@ final class ConsensusNode implements PeerListener {
         }
         network.setAddresses(raft.getLog().getCluster().addresses());
         network.onTick();
+        durableLog.checkWriteTimeout(Ticks.SYNC_TIMEOUT);
         elections.onTick();
         readIndexes.onTick();
         if (leadership != null) {

@@ -19,7 +19,7 @@ final class PeerConnection implements ConnectionHandler {
 
     private @Nullable Connection connection;
     private @Nullable Peer peer;
-    private boolean isClosed;
+    private @Nullable String closeReason;
     private int idleTicks;
     private ChunkedPayload payload = new ChunkedPayload();
 
@@ -32,8 +32,8 @@ final class PeerConnection implements ConnectionHandler {
     @Override
     public void onOpen(Connection openedConnection) {
         connection = openedConnection;
-        if (isClosed) {
-            openedConnection.close("the connection attempt was abandoned");
+        if (closeReason != null) {
+            openedConnection.close(closeReason);
         } else {
             sendHello();
         }
@@ -63,7 +63,7 @@ final class PeerConnection implements ConnectionHandler {
 
     @Override
     public void onClose(String reason) {
-        isClosed = true;
+        closeReason = reason;
         if (peer != null) {
             network.closePeer(peer, reason);
         }
@@ -82,11 +82,17 @@ final class PeerConnection implements ConnectionHandler {
     }
 
     boolean isClosed() {
-        return isClosed;
+        return closeReason != null;
+    }
+
+    /** Returns why the connection closed before it joined a session, or null. */
+    @Nullable
+    String getHandshakeFailure() {
+        return peer == null ? closeReason : null;
     }
 
     void close(String reason) {
-        isClosed = true;
+        closeReason = reason;
         if (connection != null) {
             connection.close(reason);
         }

@@ -36,6 +36,7 @@ public final class PeerNetwork {
     private final Map<String, Peer> peers = new TreeMap<>();
     private final List<PeerConnection> connections = new ArrayList<>();
     private final Map<DialTarget, PeerConnection> dialedConnections = new HashMap<>();
+    private final Map<String, String> loggedFailures = new HashMap<>();
     private Map<String, String> addresses;
     private Cancellable acceptor = () -> {};
     private long tickCount;
@@ -150,6 +151,7 @@ public final class PeerNetwork {
 
     /** Also dials a seed address that differs from the registered one, so that a whole cluster can change hosts. */
     private void dialMissingPeers() {
+        dialedConnections.forEach(this::logNewFailure);
         dialedConnections.values().removeIf(PeerConnection::isClosed);
         addresses.forEach((replicaId, address) -> {
             Peer peer = peers.get(replicaId);
@@ -161,6 +163,15 @@ public final class PeerNetwork {
                 }
             }
         });
+    }
+
+    private void logNewFailure(DialTarget target, PeerConnection connection) {
+        String failure = connection.getHandshakeFailure();
+        if (failure != null
+                && target.channel() == Frame.Channel.CONTROL
+                && !failure.equals(loggedFailures.put(target.address(), failure))) {
+            LOGGER.warn("{} cannot reach {}: {}", settings.replicaId(), target.replicaId(), failure);
+        }
     }
 
     private void dialTarget(DialTarget target) {

@@ -23,6 +23,9 @@ public final class Ticks {
     /** How long a follower has to store a snapshot that was sent completely, before it is sent again. */
     public static final int SNAPSHOT_RETRY_INTERVAL = 200;
 
+    /** How long a write of the log may take before the replica stops. */
+    public static final int SYNC_TIMEOUT = 6_000;
+
     private Ticks() {}
 
     public static long computePeriodNs(int leaderTimeoutMs) {

@@ -2,6 +2,7 @@ package io.interlock.replication.storage;
 
 import io.interlock.replication.model.Entry;
 import io.interlock.replication.model.HardState;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -28,6 +29,7 @@ public final class GroupCommitLog {
     private @Nullable List<Runnable> writingBatchCallbacks;
 
     private int unsyncedHardStateCount;
+    private int writeDurationTicks;
 
     public GroupCommitLog(
             LogWriter writer,
@@ -100,7 +102,15 @@ public final class GroupCommitLog {
         });
     }
 
+    /** Fails a write that lasts longer than {@code timeoutTicks} calls, because its callbacks would accumulate. */
+    public void checkWriteTimeout(int timeoutTicks) {
+        if (writingBatchCallbacks != null && ++writeDurationTicks > timeoutTicks) {
+            failureHandler.accept(new IOException("a sync of the log timed out"));
+        }
+    }
+
     private void completeWrite(List<Runnable> callbacks) {
+        writeDurationTicks = 0;
         writingBatchCallbacks = null;
         startWrite();
         callbacks.forEach(Runnable::run);

@@ -13,6 +13,7 @@ import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicatedLogs;
 import io.interlock.replication.ReplicationEnvironment;
 import io.interlock.replication.ReplicationSettings;
+import io.interlock.replication.warmup.ConsensusWarmUp;
 import io.interlock.server.http.ApiServer;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Identity;
@@ -84,6 +85,9 @@ public final class ReplicaProcess implements AutoCloseable {
     private void startServices(ReplicaConfiguration configuration) {
         ReplicaSettings settings = configuration.createReplicaSettings();
         CompletableFuture<?> warmUp = CompletableFuture.supplyAsync(ReplicaWarmUp::exerciseCommandPath);
+        NettyEventLoop warmUpLoop = new NettyEventLoop("warm-up");
+        CompletableFuture<Void> consensusWarmUp =
+                ConsensusWarmUp.runOn(warmUpLoop).whenComplete((result, failure) -> warmUpLoop.close());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         ReplicaEnvironment environment = createEnvironment(configuration, registry);
         new JvmMemoryMetrics().bindTo(registry);
@@ -91,6 +95,7 @@ public final class ReplicaProcess implements AutoCloseable {
         Replica replica = Replica.start(settings, environment);
         addAsynchronousShutdown(replica::stop);
         warmUp.join();
+        consensusWarmUp.join();
         resources.add(ApiServer.start(configuration.http(), replica.getService(), registry));
         addAsynchronousShutdown(() -> CompletableFuture.completedFuture(environment.log())
                 .thenComposeAsync(ReplicatedLog::transferLeadership, environment.stateLoop()));
