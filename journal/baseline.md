@@ -1,0 +1,26 @@
+# Baseline
+
+The tag `baseline` is commit `8200ad374851593b9fa2b9e6e8071b422f140a2d`, the first on which the whole main job was
+checked end to end. Later versions are timed against it.
+
+One run each, with the whole cluster and the load generator on one 8-core AMD EPYC virtual machine. A 1 KB synchronous
+write took 1.6 ms on a machine of the same type.
+
+| `bench --duration 600` | Default rules | All rules `DO_NOT_CHECK` |
+| --- | --- | --- |
+| Commands/s, updates/s | 59.5, 150,103 | 59.5, 150,040 |
+| Request p50 / p99 / p99.9 / max, ms | 3.9 / 11.6 / 17.6 / 43.7 | 21.3 / 107 / 161 / 203 |
+| Dispatch p50 / p99 / p99.9 / max, ms | 4.0 / 11.9 / 18.7 / 39.7 | 24.1 / 108 / 161 / 192 |
+| Empty entry p50, ms | 3.5 | 13.7 |
+| Answers over 250 ms | 0 of 66,121 | 0 of 71,456 |
+| The same in the 10 s of warm-up | 52 of 1,040; max 328 ms | 241 of 1,164; max 721 ms |
+| Permits voided | 276 of 30,394 | 29,147 of 35,731 |
+| Accidents | 0 | 1,800 |
+| Resident memory of a replica | 675 to 725 MiB | 779 to 812 MiB |
+
+A 20 s run on a third machine of that type was slower: p50 8.6 ms, p99 26 ms.
+
+The French grid took 98 s to start with `up`, of which 28 s were one fsync for each station's certificate and key. The
+line `.CTLOL31FINS` was then isolated in 5 commands and restored in 4.
+
+Three gaps showed: a cold JVM misses 250 ms, the tail is above 10 ms, and checks slow down on a grid with faults.
