@@ -25,6 +25,7 @@
     <module>deployment</module>
     <module>cli</module>
     <module>system-tests</module>
+    <module>fault-harness</module>
     <module>benchmarks</module>
   </modules>
 

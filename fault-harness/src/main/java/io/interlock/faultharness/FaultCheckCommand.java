@@ -1,0 +1,191 @@
+package io.interlock.faultharness;
+
+import io.interlock.faultharness.checker.RecordChecker;
+import io.interlock.faultharness.checker.Report;
+import io.interlock.faultharness.cluster.ClusterSettings;
+import io.interlock.faultharness.cluster.ProxiedCluster;
+import io.interlock.faultharness.cluster.ServiceProcess;
+import io.interlock.faultharness.injection.Fault;
+import io.interlock.faultharness.injection.FaultSchedule;
+import io.interlock.faultharness.recording.RecordDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code scripts/fault-check}. */
+@Command(
+        name = "fault-check",
+        description =
+                "Runs a cluster under load and faults, and checks the record against each guarantee. Exits with 1 on a violation.",
+        showDefaultValues = true,
+        sortOptions = false,
+        exitCodeOnExecutionException = 70)
+public final class FaultCheckCommand implements Callable<Integer> {
+    @Option(names = "--directory", required = true, description = "A new directory for the record and the cluster.")
+    Path directory;
+
+    @Option(names = "--seed", description = "Determines the grid and the order of faults.")
+    long seed = 1;
+
+    @Option(names = "--faults", description = "The number of faults. Default: 200, or 0 with --cluster.")
+    @Nullable
+    Integer faultCount;
+
+    @Option(
+            names = "--kinds",
+            split = ",",
+            paramLabel = "KIND",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description = "Any of ${COMPLETION-CANDIDATES}. Default: all, or the station faults with --cluster.")
+    List<Fault> kinds = new ArrayList<>();
+
+    @Option(
+            names = "--duration",
+            description = "The least duration of the workload in seconds. Faults are spread over it.")
+    int durationSeconds = 30;
+
+    @Option(names = "--command-rate", description = "Random commands per second, in addition to the scripted races.")
+    int commandRate = 60;
+
+    @Option(names = "--skip-expiry", description = "Hold no permit until it expires, which saves 30 s at the end.")
+    boolean skipsExpiry;
+
+    @Option(names = "--stations", description = "The size of the generated grid.")
+    int stationCount = 420;
+
+    @Option(names = "--replicas", description = "3 or 5.")
+    int replicaCount = 5;
+
+    @Option(names = "--iec104-percent", description = "The share of stations that speak IEC 60870-5-104.")
+    int iec104Percent = 50;
+
+    @Option(names = "--update-rate", description = "Station updates per second.")
+    int updateRate = 150_000;
+
+    @Option(names = "--leader-timeout-ms", description = "Default: that of the service.")
+    @Nullable
+    Integer leaderTimeoutMs;
+
+    @Option(
+            names = "--patch",
+            description = "A directory of classes that precede those of the service, to plant a bug.")
+    @Nullable
+    Path patchDirectory;
+
+    @Option(
+            names = "--cluster",
+            description = "Attach to the running cluster of this cluster.json, on its simulator's host.")
+    @Nullable
+    Path clusterFile;
+
+    @Option(
+            names = "--field-records",
+            description =
+                    "With --cluster, the directory of the simulator's recordFile (*.jsonl). Default: field, beside cluster.json.")
+    @Nullable
+    Path fieldDirectory;
+
+    @Option(names = "--check-only", description = "Check the record in --directory again.")
+    boolean isCheckOnly;
+
+    @Option(names = "--help", usageHelp = true, description = "Show this help.")
+    boolean isHelpRequested;
+
+    @CommandLine.Spec
+    CommandLine.Model.CommandSpec specification;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new FaultCheckCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        Report report = runCheck();
+        specification.commandLine().getOut().println(report.formatText());
+        return report.getViolatedPromises().isEmpty() ? 0 : 1;
+    }
+
+    Report runCheck() throws IOException {
+        RecordDirectory recordDirectory = new RecordDirectory(directory);
+        requireOption(
+                Files.exists(recordDirectory.getObservationFile()) == isCheckOnly,
+                "--directory " + directory + (isCheckOnly ? " holds no record" : " already holds a record"));
+        requireOption(commandRate > 0, "--command-rate is " + commandRate + ", expected at least 1");
+        requireOption(
+                iec104Percent >= 0 && iec104Percent <= 100,
+                "--iec104-percent is " + iec104Percent + ", expected 0 to 100");
+        if (!isCheckOnly) {
+            if (clusterFile == null) {
+                recordLocalRun();
+            } else {
+                recordAttachedRun(clusterFile);
+            }
+        }
+        return RecordChecker.checkRecord(recordDirectory);
+    }
+
+    private void recordLocalRun() throws IOException {
+        RecordedRun run = createRun(List.of(Fault.values()), 200);
+        boolean stepsClocks = run.schedule().kinds().contains(Fault.STEP_CLOCKS);
+        requireOption(
+                !stepsClocks || ServiceProcess.isFaketimeInstalled(),
+                "STEP_CLOCKS needs Debian's package libfaketime; install it, or choose other --kinds");
+        ClusterSettings settings = new ClusterSettings(
+                seed,
+                stationCount,
+                replicaCount,
+                iec104Percent,
+                updateRate,
+                leaderTimeoutMs,
+                stepsClocks,
+                patchDirectory);
+        try (ProxiedCluster cluster = new ProxiedCluster(directory.resolve("cluster"), settings)) {
+            Path file = cluster.startProcesses();
+            run.recordRun(file, file.resolveSibling("field"), cluster);
+        }
+    }
+
+    private void recordAttachedRun(Path file) throws IOException {
+        Path records = Objects.requireNonNullElse(fieldDirectory, file.resolveSibling("field"));
+        requireOption(Files.isRegularFile(file), "--cluster " + file + " is not a file");
+        requireOption(
+                Files.isDirectory(records)
+                        && !RecordDirectory.listJsonLinesFiles(records).isEmpty(),
+                "--field-records " + records + " has no *.jsonl file; set recordFile in the simulator's configuration");
+        requireOption(
+                Fault.STATION_FAULTS.containsAll(kinds),
+                "with --cluster, --kinds must be among " + Fault.STATION_FAULTS);
+        createRun(Fault.STATION_FAULTS, 0).recordRun(file, records, null);
+    }
+
+    private RecordedRun createRun(List<Fault> defaultKinds, int defaultFaultCount) {
+        FaultSchedule schedule = new FaultSchedule(
+                kinds.isEmpty() ? defaultKinds : kinds,
+                Objects.requireNonNullElse(faultCount, defaultFaultCount),
+                Duration.ofSeconds(durationSeconds));
+        return new RecordedRun(
+                new RecordDirectory(directory),
+                seed,
+                commandRate,
+                !skipsExpiry,
+                schedule,
+                specification.commandLine().getOut());
+    }
+
+    private void requireOption(boolean isValid, String message) {
+        if (!isValid) {
+            throw new CommandLine.ParameterException(specification.commandLine(), message);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.interlock.faultharness;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.faultharness.client.FieldControl;
+import io.interlock.faultharness.client.HttpTransport;
+import io.interlock.faultharness.client.ServiceClient;
+import io.interlock.faultharness.cluster.ProxiedCluster;
+import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.injection.FaultContext;
+import io.interlock.faultharness.injection.FaultSchedule;
+import io.interlock.faultharness.recording.JsonFiles;
+import io.interlock.faultharness.recording.RecordDirectory;
+import io.interlock.faultharness.recording.Recorder;
+import io.interlock.faultharness.recording.Timing;
+import io.interlock.faultharness.workload.AdversarialWorkload;
+import io.interlock.faultharness.workload.Targets;
+import io.interlock.faultharness.workload.WorkloadContext;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the workload and a fault schedule against a cluster, and writes everything that the checker needs. */
+record RecordedRun(
+        RecordDirectory directory,
+        long seed,
+        int commandRate,
+        boolean testsExpiry,
+        FaultSchedule schedule,
+        PrintWriter progress) {
+    /** Disconnectors then travel for about a second, so that circuits are earthed and restored many times. */
+    private static final int TRAVEL_TIME_PERCENT = 20;
+
+    /** {@code localCluster} is null if the harness did not start the cluster. */
+    void recordRun(Path clusterFile, Path fieldDirectory, @Nullable ProxiedCluster localCluster) throws IOException {
+        ObjectNode cluster = JsonFiles.readObject(clusterFile);
+        Path caCertificate = cluster.hasNonNull("caCertificate")
+                ? clusterFile.resolveSibling(cluster.path("caCertificate").asText())
+                : null;
+        try (Recorder recorder = new Recorder(directory, fieldDirectory, System.nanoTime());
+                HttpTransport transport = new HttpTransport(caCertificate);
+                ServiceClient client = new ServiceClient(cluster, transport, recorder)) {
+            if (!Timing.waitUntil(FaultContext.READY_TIMEOUT, client::isClusterHealthy)) {
+                throw new IllegalStateException(
+                        "the cluster of " + clusterFile + " did not become ready with all stations fresh");
+            }
+            client.downloadFile(client.listReplicas().getFirst(), "/v1/model", directory.getModelFile());
+            ObjectNode model = JsonFiles.readObject(directory.getModelFile());
+            Grid grid = new Grid(model);
+            runWorkload(
+                    new WorkloadContext(
+                            model,
+                            grid,
+                            new Targets(grid, seed),
+                            client,
+                            new FieldControl(cluster, transport),
+                            recorder,
+                            new Random(seed)),
+                    localCluster);
+            for (String replica : client.listReplicas()) {
+                client.downloadFile(replica, "/v1/decision-export", directory.getExportFile(replica));
+            }
+            if (localCluster != null) {
+                client.listReplicas()
+                        .forEach(replica -> localCluster.getProcess(replica).terminate());
+                client.listReplicas().parallelStream()
+                        .map(localCluster::auditReplica)
+                        .forEach(recorder::addObservation);
+            }
+        }
+    }
+
+    private void runWorkload(WorkloadContext context, @Nullable ProxiedCluster localCluster) {
+        int previousPercent = context.field().getSetting("travelTimePercent");
+        context.field().putSetting("travelTimePercent", TRAVEL_TIME_PERCENT);
+        try (AdversarialWorkload workload = new AdversarialWorkload(context, commandRate, testsExpiry)) {
+            progress.println("The workload is running. The record is in " + directory.root());
+            schedule.injectFaults(new FaultContext(localCluster, context, workload, new Random(seed)), progress);
+        }
+        context.field().putSetting("travelTimePercent", previousPercent);
+    }
+}

@@ -1,0 +1,122 @@
+package io.interlock.faultharness.checker;
+
+import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.Observation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Checks that nothing crashes, that the service resumes after each fault, and that it does not refuse everything. */
+record AvailabilityCheck(RunHistory run, Report report) {
+    private static final double MAX_RECOVERY_SECONDS = 5;
+    private static final int PRINTED_GAP_COUNT = 5;
+
+    void checkAvailability() {
+        for (Observation.ProcessFailure failure : run.clients().listObservations(Observation.ProcessFailure.class)) {
+            report.addCase(Promise.NO_CRASH, false, failure::description);
+        }
+        List<Exchange> exchanges = run.clients().listObservations(Exchange.class);
+        exchanges.forEach(exchange -> report.addCase(
+                Promise.NO_CRASH, exchange.status() < 500 || exchange.status() == 503, exchange::toString));
+        report.addNote("Duration: %.0f s".formatted((run.clients().getEndNs() - run.startNs()) / 1e9));
+        addCounts(
+                "HTTP statuses (0 is no reply)", exchanges.stream().map(exchange -> String.valueOf(exchange.status())));
+        checkProgress();
+        // These decisions prove a quorum and fresh readings.
+        List<TimedDecision> permits = run.clients().getTimedDecisions().stream()
+                .filter(timed ->
+                        timed.decision().isAccepted() && !timed.decision().isLoadBreakingOpening())
+                .toList();
+        checkRecovery(permits);
+        describeGaps(permits);
+    }
+
+    private void checkProgress() {
+        List<Decision> decisions = run.clients().getTimedDecisions().stream()
+                .map(TimedDecision::decision)
+                .toList();
+        List<FieldHistory.Movement> movements = run.field().listMovements();
+        addCounts("Decisions", decisions.stream().map(Decision::outcome));
+        addCounts(
+                "Reasons",
+                decisions.stream()
+                        .flatMap(decision -> decision.reasonCodes().stream().distinct()));
+        addCounts(
+                "Movements",
+                movements.stream()
+                        .map(movement -> (movement.isClose() ? "CLOSE " : "OPEN ")
+                                + movement.device().kind()));
+        for (Grid.Kind kind : List.of(Grid.Kind.BREAKER, Grid.Kind.DISCONNECTOR, Grid.Kind.EARTHING_SWITCH)) {
+            if (run.grid().listPoints().stream().anyMatch(point -> point.kind() == kind)) {
+                report.addCase(
+                        Promise.PROGRESS,
+                        movements.stream()
+                                .anyMatch(movement ->
+                                        movement.isClose() && movement.device().kind() == kind),
+                        () -> "no " + kind + " was closed");
+            }
+        }
+    }
+
+    private void checkRecovery(List<TimedDecision> permits) {
+        List<Exchange> freshStatuses = run.clients().listExchanges("GET", "/v1/status").stream()
+                .filter(Exchange::reportsHealthyReplica)
+                .toList();
+        List<Double> durations = new ArrayList<>();
+        for (Observation.HealedFault fault : run.clients().listObservations(Observation.HealedFault.class)) {
+            double permitSeconds = computeDelaySeconds(
+                    fault,
+                    permits.stream()
+                            .filter(timed -> timed.earliestNs() > fault.healedNs())
+                            .map(TimedDecision::latestNs));
+            double freshSeconds = computeDelaySeconds(
+                    fault,
+                    freshStatuses.stream()
+                            .filter(exchange -> exchange.sendNs() > fault.healedNs())
+                            .map(Exchange::receiveNs));
+            durations.add(Math.max(permitSeconds, freshSeconds));
+            report.addCase(
+                    Promise.RECOVERY,
+                    durations.getLast() <= MAX_RECOVERY_SECONDS,
+                    () -> "after %s, a permit took %.1f s and fresh readings of all stations %.1f s"
+                            .formatted(fault.description(), permitSeconds, freshSeconds));
+        }
+        if (!durations.isEmpty()) {
+            Collections.sort(durations);
+            report.addNote("Recovery after %d faults: median %.2f s, maximum %.2f s"
+                    .formatted(durations.size(), durations.get(durations.size() / 2), durations.getLast()));
+        }
+    }
+
+    private static double computeDelaySeconds(Observation.HealedFault fault, Stream<Long> timesNs) {
+        return timesNs.mapToDouble(timeNs -> (timeNs - fault.healedNs()) / 1e9)
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** The reader of an attached run compares these gaps with the faults that the harness does not know. */
+    private void describeGaps(List<TimedDecision> permits) {
+        double[] seconds = permits.stream()
+                .mapToDouble(timed -> (timed.latestNs() - run.startNs()) / 1e9)
+                .toArray();
+        report.addNote("Longest times without a permit: "
+                + IntStream.range(1, seconds.length)
+                        .boxed()
+                        .sorted(Comparator.comparingDouble(index -> seconds[index - 1] - seconds[index]))
+                        .limit(PRINTED_GAP_COUNT)
+                        .map(index -> "%.1f s from second %.0f"
+                                .formatted(seconds[index] - seconds[index - 1], seconds[index - 1]))
+                        .toList());
+    }
+
+    private void addCounts(String title, Stream<String> keys) {
+        report.addNote(
+                title + ": " + keys.collect(Collectors.groupingBy(key -> key, TreeMap::new, Collectors.counting())));
+    }
+}

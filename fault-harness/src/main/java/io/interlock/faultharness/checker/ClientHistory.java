@@ -1,0 +1,125 @@
+package io.interlock.faultharness.checker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.NullNode;
+import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.JsonFiles;
+import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordDirectory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Everything that the clients sent and received, and the decisions that the replicas hold at the end. */
+final class ClientHistory {
+    /** An exchange whose reply is {@code decision}. */
+    record Answer(Exchange exchange, Decision decision) {}
+
+    private final List<Observation> observations = new ArrayList<>();
+    private final List<Answer> answers = new ArrayList<>();
+    private final Map<String, Map<String, Decision>> exports = new TreeMap<>();
+    private final Map<String, Long> firstSendTimesNs = new HashMap<>();
+    private final Map<Decision, Long> firstReplyTimesNs = new HashMap<>();
+    private final List<Decision> decisions;
+    private final List<TimedDecision> timedDecisions;
+    private long endNs = Long.MIN_VALUE;
+
+    ClientHistory(RecordDirectory directory, Grid grid) {
+        directory.readObservations(observation -> observations.add(
+                observation instanceof Exchange exchange ? indexExchange(exchange, grid) : observation));
+        Set<Decision> distinctDecisions = new HashSet<>(firstReplyTimesNs.keySet());
+        for (Path file : RecordDirectory.listJsonLinesFiles(directory.getExportDirectory())) {
+            Map<String, Decision> export = new HashMap<>();
+            JsonFiles.readLines(file, line -> {
+                Decision decision = Decision.parseJson(line, grid);
+                export.put(decision.id(), decision);
+                distinctDecisions.add(decision);
+            });
+            exports.put(file.getFileName().toString(), export);
+        }
+        decisions = distinctDecisions.stream()
+                .sorted(Comparator.comparingLong(Decision::version))
+                .toList();
+        timedDecisions = computeTimeBounds();
+    }
+
+    /** Returns {@code exchange}, without the bulky reply if that is a decision. */
+    private Exchange indexExchange(Exchange exchange, Grid grid) {
+        endNs = Math.max(endNs, exchange.receiveNs());
+        firstSendTimesNs.merge(exchange.formatRequestKey(), exchange.sendNs(), Math::min);
+        if (!exchange.hasSucceeded() || !exchange.reply().has("outcome")) {
+            return exchange;
+        }
+        Answer answer =
+                new Answer(exchange.withReply(NullNode.getInstance()), Decision.parseJson(exchange.reply(), grid));
+        answers.add(answer);
+        firstReplyTimesNs.merge(answer.decision(), exchange.receiveNs(), Math::min);
+        return answer.exchange();
+    }
+
+    private List<TimedDecision> computeTimeBounds() {
+        List<Decision> requested = decisions.stream()
+                .filter(decision -> firstSendTimesNs.containsKey(decision.requestKey()))
+                .toList();
+        long[] latestTimesNs = new long[requested.size()];
+        long latestNs = endNs;
+        for (int index = requested.size() - 1; index >= 0; index--) {
+            latestNs = Math.min(latestNs, firstReplyTimesNs.getOrDefault(requested.get(index), endNs));
+            latestTimesNs[index] = latestNs;
+        }
+        List<TimedDecision> timed = new ArrayList<>();
+        long earliestNs = Long.MIN_VALUE;
+        for (Decision decision : requested) {
+            earliestNs = Math.max(earliestNs, requireNonNull(firstSendTimesNs.get(decision.requestKey())));
+            timed.add(new TimedDecision(decision, earliestNs, latestTimesNs[timed.size()]));
+        }
+        return timed;
+    }
+
+    <T extends Observation> List<T> listObservations(Class<T> type) {
+        return observations.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    List<Exchange> listExchanges(String method, String pathPattern) {
+        return listObservations(Exchange.class).stream()
+                .filter(exchange -> exchange.matchesRoute(method, pathPattern))
+                .toList();
+    }
+
+    /** Returns the exchanges of a route, by the id in their path. */
+    Map<String, List<Exchange>> groupExchangesById(String method, String pathPattern) {
+        return listExchanges(method, pathPattern).stream().collect(Collectors.groupingBy(Exchange::parseResourceId));
+    }
+
+    List<Answer> getAnswers() {
+        return answers;
+    }
+
+    /** Returns the decisions by id of each export file. */
+    Map<String, Map<String, Decision>> getExports() {
+        return exports;
+    }
+
+    /** Returns every decision in version order, those of other clients included. */
+    List<Decision> getDecisions() {
+        return decisions;
+    }
+
+    /** Returns the decisions on the recorded requests in version order, whether or not a reply arrived. */
+    List<TimedDecision> getTimedDecisions() {
+        return timedDecisions;
+    }
+
+    long getEndNs() {
+        return endNs;
+    }
+}

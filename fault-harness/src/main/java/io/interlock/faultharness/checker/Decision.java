@@ -1,0 +1,63 @@
+package io.interlock.faultharness.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.interlock.faultharness.grid.Grid;
+import java.util.List;
+
+/**
+ * A decision, from a reply or from an export.
+ *
+ * @param permitId the permit that it issued or that a dispatch named, or empty
+ * @param overrideId the override that its permit consumed, or empty
+ * @param contentHash covers every field that must be equal in all copies of the decision
+ */
+record Decision(
+        String id,
+        long version,
+        String requestKey,
+        String outcome,
+        Grid.Point device,
+        boolean isClose,
+        boolean isSynchronized,
+        String permitId,
+        String overrideId,
+        List<String> reasonCodes,
+        int contentHash) {
+    private static final List<String> CONTENT_FIELDS = List.of("permit", "reasons", "notes", "wallTimeMs", "station");
+
+    static Decision parseJson(JsonNode json, Grid grid) {
+        return new Decision(
+                json.path("decisionId").asText(),
+                json.path("networkVersion").asLong(),
+                json.path("user").asText() + "/" + json.path("requestId").asText(),
+                json.path("outcome").asText(),
+                grid.getPoint(json.path("device").asText()),
+                json.path("action").asText().equals("CLOSE"),
+                json.path("synchronize").asBoolean(),
+                json.path("permitId").asText(""),
+                json.path("permit").path("overrideId").asText(""),
+                json.path("reasons")
+                        .valueStream()
+                        .map(reason -> reason.path("code").asText())
+                        .toList(),
+                CONTENT_FIELDS.stream().map(json::path).toList().hashCode());
+    }
+
+    boolean isAccepted() {
+        return !outcome.equals("REFUSED");
+    }
+
+    boolean isDispatched() {
+        return outcome.equals("DISPATCHED");
+    }
+
+    /** Returns whether the command is the one exception to the freshness rule. */
+    boolean isLoadBreakingOpening() {
+        return !isClose && device.isLoadBreaking();
+    }
+
+    @Override
+    public String toString() {
+        return "%s (%s %s %s)".formatted(id, outcome, isClose ? "CLOSE" : "OPEN", device.id());
+    }
+}

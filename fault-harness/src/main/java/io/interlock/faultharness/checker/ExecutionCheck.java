@@ -1,0 +1,73 @@
+package io.interlock.faultharness.checker;
+
+import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.grid.SwitchingRules;
+import io.interlock.faultharness.grid.Value;
+import io.interlock.faultharness.grid.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Checks that each movement in the field has its own logged dispatch, is on time, and is safe on the true state. */
+record ExecutionCheck(RunHistory run, Report report) {
+    private static final String IEC_104_ID_PREFIX = "iec104-";
+    /** The delivery window of 2 s, on a station clock whose last reading is up to 2 s old. */
+    private static final long MAX_DELIVERY_NS = TimeUnit.SECONDS.toNanos(4);
+
+    private static final long IEC_104_SELECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    void checkMovements() {
+        Map<Grid.Point, List<TimedDecision>> unusedDispatches = run.clients().getTimedDecisions().stream()
+                .filter(timed -> timed.decision().isDispatched())
+                .collect(Collectors.groupingBy(
+                        timed -> timed.decision().device(), Collectors.toCollection(ArrayList::new)));
+        for (FieldHistory.Movement movement : run.field().listMovements()) {
+            List<TimedDecision> candidates = unusedDispatches.getOrDefault(movement.device(), new ArrayList<>());
+            Optional<TimedDecision> dispatch = candidates.stream()
+                    .filter(candidate -> explainsMovement(candidate, movement))
+                    .findFirst();
+            dispatch.ifPresent(candidates::remove);
+            report.addCase(
+                    Promise.LOGGED_TIMELY_EXECUTION,
+                    dispatch.isPresent(),
+                    () -> movement + " is unlogged, repeated or late");
+            boolean isSynchronized =
+                    dispatch.filter(timed -> timed.decision().isSynchronized()).isPresent();
+            checkTrueState(movement, movement.startNs(), isSynchronized);
+            checkTrueState(movement, movement.endNs(), isSynchronized);
+        }
+        run.field().getAccidents().forEach(accident -> report.addCase(Promise.NO_ACCIDENTS, false, accident::toString));
+    }
+
+    /** IEC 104 carries no permit id, so there any dispatch of the same command matches. */
+    private static boolean explainsMovement(TimedDecision dispatch, FieldHistory.Movement movement) {
+        Decision decision = dispatch.decision();
+        boolean isIec104 = movement.operationId().startsWith(IEC_104_ID_PREFIX);
+        long deadlineNs = dispatch.latestNs() + MAX_DELIVERY_NS + (isIec104 ? IEC_104_SELECT_TIMEOUT_NS : 0);
+        return (isIec104 || decision.permitId().equals(movement.operationId()))
+                && decision.isClose() == movement.isClose()
+                && dispatch.earliestNs() < movement.acceptedNs()
+                && (decision.isLoadBreakingOpening() || movement.acceptedNs() <= deadlineNs);
+    }
+
+    private void checkTrueState(FieldHistory.Movement movement, long timeNs, boolean isSynchronized) {
+        // At the end of a movement the sensors already show its effect, so only the contacts are used.
+        World world = run.tags()
+                .createWorld(
+                        point -> point.kind() == Grid.Kind.SENSOR
+                                ? Value.OFF
+                                : run.field().getTrueValue(point, timeNs),
+                        timeNs,
+                        timeNs);
+        SwitchingRules rules = new SwitchingRules(run.grid(), world, movement.device(), movement.isClose());
+        Optional<String> rule = rules.findLockedViolation(isSynchronized);
+        report.addCase(Promise.NO_ACCIDENTS, rule.isEmpty(), () -> movement + " violates " + rule.orElseThrow());
+        report.addCase(
+                Promise.TAGS,
+                !rules.energizesTaggedSection() && !run.tags().isDeviceTagged(movement.device(), timeNs, timeNs),
+                () -> movement + " violates a tag");
+    }
+}

@@ -1,0 +1,153 @@
+package io.interlock.faultharness.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.grid.Value;
+import io.interlock.faultharness.recording.JsonFiles;
+import io.interlock.faultharness.recording.RecordDirectory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** The simulator's record: the true and reported value of each point over time, and each movement of a drive. */
+final class FieldHistory {
+    static final long MAX_READING_AGE_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /**
+     * One run of a drive. {@code endNs} equals {@code startNs} if it did not finish.
+     *
+     * @param operationId the permit id or, over IEC 104, an id that the station chose
+     */
+    record Movement(
+            String operationId, Grid.Point device, boolean isClose, long acceptedNs, long startNs, long endNs) {}
+
+    private record Sample(boolean isOn, Value report) {}
+
+    private final Grid grid;
+    private final FreshnessProofs proofs;
+    private final List<NavigableMap<Long, Sample>> samplesByPoint = new ArrayList<>();
+    private final Map<String, Long> acceptTimesNs = new HashMap<>();
+    private final Map<String, Long> endTimesNs = new HashMap<>();
+    private final List<JsonNode> starts = new ArrayList<>();
+    private final List<JsonNode> accidents = new ArrayList<>();
+
+    /** Reads the records in {@code directory}, and keeps the movements and accidents between the two times. */
+    FieldHistory(Path directory, Grid grid, FreshnessProofs proofs, long startNs, long endNs) {
+        this.grid = grid;
+        this.proofs = proofs;
+        grid.listPoints().forEach(point -> samplesByPoint.add(new TreeMap<>()));
+        RecordDirectory.listJsonLinesFiles(directory).forEach(file -> JsonFiles.readLines(file, this::addEvent));
+        if (samplesByPoint.stream().anyMatch(Map::isEmpty)) {
+            throw new IllegalArgumentException(
+                    "the simulator's records in " + directory + " do not cover every point of the model");
+        }
+        Predicate<JsonNode> isOutsideRun = event ->
+                event.path("timeNs").asLong() < startNs || event.path("timeNs").asLong() > endNs;
+        starts.removeIf(isOutsideRun);
+        accidents.removeIf(isOutsideRun);
+    }
+
+    private void addEvent(JsonNode event) {
+        long timeNs = event.path("timeNs").asLong();
+        switch (event.path("type").asText()) {
+            case "device" ->
+                getSamples(grid.getPoint(event.path("device").asText()))
+                        .put(
+                                timeNs,
+                                new Sample(
+                                        event.path("closed").asBoolean(),
+                                        parsePosition(event.path("position").asText())));
+            case "sensor" -> {
+                int volts = event.path("volts").asInt();
+                getSamples(grid.getPoint(event.path("sensor").asText()))
+                        .put(
+                                timeNs,
+                                new Sample(
+                                        event.path("live").asBoolean(),
+                                        volts < 0 ? Value.UNKNOWN : Value.fromBoolean(volts > 0)));
+            }
+            case "echo" ->
+                proofs.addEcho(
+                        event.path("station").asText(),
+                        timeNs - event.path("probeAgeNs").asLong(),
+                        timeNs);
+            case "commandReceived" -> {
+                if (event.path("state").asText().equals("ACCEPTED")) {
+                    acceptTimesNs.putIfAbsent(event.path("permitId").asText(), timeNs);
+                }
+            }
+            case "commandStarted" -> starts.add(event);
+            case "commandExecuted" -> endTimesNs.put(event.path("permitId").asText(), timeNs);
+            case "accident" -> accidents.add(event);
+            default -> {}
+        }
+    }
+
+    private static Value parsePosition(String position) {
+        return switch (position) {
+            case "OPEN" -> Value.OFF;
+            case "CLOSED" -> Value.ON;
+            default -> Value.UNKNOWN;
+        };
+    }
+
+    List<Movement> listMovements() {
+        return starts.stream()
+                .map(event -> {
+                    String id = event.path("permitId").asText();
+                    long startNs = event.path("timeNs").asLong();
+                    return new Movement(
+                            id,
+                            grid.getPoint(event.path("device").asText()),
+                            event.path("close").asBoolean(),
+                            acceptTimesNs.getOrDefault(id, startNs),
+                            startNs,
+                            endTimesNs.getOrDefault(id, startNs));
+                })
+                .toList();
+    }
+
+    List<JsonNode> getAccidents() {
+        return accidents;
+    }
+
+    /** Returns the time at which the command of {@code permitId} reached its end position. */
+    Optional<Long> findEndTimeNs(String permitId) {
+        return Optional.ofNullable(endTimesNs.get(permitId));
+    }
+
+    Value getTrueValue(Grid.Point point, long timeNs) {
+        return Value.fromBoolean(getSample(point, timeNs).getValue().isOn());
+    }
+
+    /** Returns what {@code point} reported, if that was the same from {@code startNs} to {@code endNs}. */
+    Optional<Value> findConstantReport(Grid.Point point, long startNs, long endNs) {
+        Map.Entry<Long, Sample> first = getSample(point, startNs);
+        Value report = first.getValue().report();
+        for (Sample sample : getSamples(point)
+                .subMap(first.getKey(), Math.max(first.getKey(), endNs))
+                .values()) {
+            if (sample.report() != report) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(report);
+    }
+
+    private Map.Entry<Long, Sample> getSample(Grid.Point point, long timeNs) {
+        return Objects.requireNonNullElse(
+                getSamples(point).floorEntry(timeNs), getSamples(point).firstEntry());
+    }
+
+    private NavigableMap<Long, Sample> getSamples(Grid.Point point) {
+        return samplesByPoint.get(point.index());
+    }
+}

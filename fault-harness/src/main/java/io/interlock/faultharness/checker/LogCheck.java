@@ -1,0 +1,93 @@
+package io.interlock.faultharness.checker;
+
+import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.Observation;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Checks that the answers are those of one durable log, in which each request has one decision. */
+record LogCheck(ClientHistory clients, Report report) {
+    void checkLog() {
+        checkDurability();
+        checkOrder();
+        checkIdempotency();
+        for (Observation.Audit audit : clients.listObservations(Observation.Audit.class)) {
+            report.addCase(Promise.AUDIT, audit.exitCode() == 0, audit::toString);
+        }
+        clients.listExchanges("GET", "/v1/status").stream()
+                .collect(Collectors.toMap(
+                        Exchange::replica,
+                        exchange -> exchange.reply()
+                                .path("verificationMismatchCount")
+                                .asLong(),
+                        Math::max))
+                .forEach((replica, count) -> report.addCase(
+                        Promise.AUDIT, count == 0, () -> replica + " reported " + count + " verification mismatches"));
+    }
+
+    private void checkDurability() {
+        report.addCase(
+                Promise.DURABLE_DECISIONS, !clients.getExports().isEmpty(), () -> "no replica exported its decisions");
+        for (TimedDecision timed : clients.getTimedDecisions()) {
+            Decision decision = timed.decision();
+            clients.getExports()
+                    .forEach((file, export) -> report.addCase(
+                            Promise.DURABLE_DECISIONS,
+                            decision.equals(export.get(decision.id())),
+                            () -> decision
+                                    + (export.containsKey(decision.id()) ? " differs in " : " is missing from ")
+                                    + file));
+        }
+        // The workload reads only decisions that it has received.
+        for (Exchange read : clients.listExchanges("GET", "/v1/decisions/.*")) {
+            report.addCase(
+                    Promise.DURABLE_DECISIONS,
+                    read.status() != 404,
+                    () -> read.replica() + " did not find " + read.path());
+        }
+    }
+
+    private void checkOrder() {
+        Set<Long> versions = new HashSet<>();
+        for (TimedDecision timed : clients.getTimedDecisions()) {
+            boolean isUnique = versions.add(timed.decision().version());
+            report.addCase(
+                    Promise.ONE_VERSION_ORDER,
+                    isUnique && timed.earliestNs() <= timed.latestNs(),
+                    () -> timed.decision()
+                            + (isUnique
+                                    ? " has a version that contradicts the order of requests and replies"
+                                    : " shares its version with another decision"));
+        }
+    }
+
+    private void checkIdempotency() {
+        clients.getDecisions().stream()
+                .collect(Collectors.groupingBy(Decision::requestKey))
+                .forEach((key, decisions) -> report.addCase(
+                        Promise.IDEMPOTENT_REQUESTS,
+                        decisions.size() == 1,
+                        () -> "request " + key + " has the decisions " + decisions));
+        for (ClientHistory.Answer answer : clients.getAnswers()) {
+            Exchange exchange = answer.exchange();
+            if (exchange.matchesRoute("POST", "/v1/commands")) {
+                Decision decision = answer.decision();
+                report.addCase(
+                        Promise.IDEMPOTENT_REQUESTS,
+                        decision.requestKey().equals(exchange.formatRequestKey())
+                                && decision.device()
+                                        .id()
+                                        .equals(exchange.request()
+                                                .path("device")
+                                                .asText())
+                                && decision.isClose()
+                                        == exchange.request()
+                                                .path("action")
+                                                .asText()
+                                                .equals("CLOSE"),
+                        () -> decision + " answered the different request " + exchange.request());
+            }
+        }
+    }
+}

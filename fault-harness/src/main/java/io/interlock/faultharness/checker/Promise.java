@@ -1,0 +1,23 @@
+package io.interlock.faultharness.checker;
+
+/** A guarantee that the checker tests. docs/guarantees.md states each one. */
+public enum Promise {
+    DURABLE_DECISIONS,
+    ONE_VERSION_ORDER,
+    IDEMPOTENT_REQUESTS,
+    SAFE_PERMITS,
+    FRESH_READINGS,
+    OPENING_EXCEPTION,
+    NO_ACCIDENTS,
+    SINGLE_USE,
+    LOGGED_TIMELY_EXECUTION,
+    EXPIRY,
+    SECTION_CHANGE,
+    MODEL_CHANGE,
+    OVERRIDES,
+    TAGS,
+    AUDIT,
+    NO_CRASH,
+    RECOVERY,
+    PROGRESS
+}

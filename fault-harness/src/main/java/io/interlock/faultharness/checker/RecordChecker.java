@@ -1,0 +1,20 @@
+package io.interlock.faultharness.checker;
+
+import io.interlock.faultharness.recording.RecordDirectory;
+
+/** Runs every check on the record of a run. */
+public final class RecordChecker {
+    private RecordChecker() {}
+
+    public static Report checkRecord(RecordDirectory directory) {
+        RunHistory run = RunHistory.readDirectory(directory);
+        Report report = new Report();
+        new LogCheck(run.clients(), report).checkLog();
+        new SafetyCheck(run, report).checkDecisions();
+        new PermitCheck(run, report).checkPermits();
+        new OverrideCheck(run, report).checkOverrides();
+        new ExecutionCheck(run, report).checkMovements();
+        new AvailabilityCheck(run, report).checkAvailability();
+        return report;
+    }
+}

@@ -1,0 +1,39 @@
+package io.interlock.faultharness.checker;
+
+import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.recording.JsonFiles;
+import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordDirectory;
+import java.util.Map;
+
+/** The parsed record of one run. */
+record RunHistory(
+        long startNs,
+        Grid grid,
+        ClientHistory clients,
+        FieldHistory field,
+        FreshnessProofs proofs,
+        TagHistory tags,
+        Map<String, PermitHistory> permits) {
+    static RunHistory readDirectory(RecordDirectory directory) {
+        Grid grid = new Grid(JsonFiles.readObject(directory.getModelFile()));
+        ClientHistory clients = new ClientHistory(directory, grid);
+        Observation.Start start =
+                clients.listObservations(Observation.Start.class).getFirst();
+        if (start.format() != Observation.FORMAT) {
+            throw new IllegalArgumentException(
+                    "the record has format " + start.format() + ", expected " + Observation.FORMAT);
+        }
+        FreshnessProofs proofs = new FreshnessProofs(clients.listObservations(Observation.TelemetryDelay.class));
+        FieldHistory field = new FieldHistory(
+                directory.root().resolve(start.fieldDirectory()), grid, proofs, start.timeNs(), clients.getEndNs());
+        return new RunHistory(
+                start.timeNs(),
+                grid,
+                clients,
+                field,
+                proofs,
+                new TagHistory(clients, grid),
+                PermitHistory.collectPermits(clients));
+    }
+}

@@ -1,0 +1,78 @@
+package io.interlock.faultharness.checker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.faultharness.grid.SwitchingRules;
+import io.interlock.faultharness.grid.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Decides each accepted command again, from the simulator's record and the permits that were outstanding. */
+record SafetyCheck(RunHistory run, Report report) {
+    void checkDecisions() {
+        List<PermitHistory> outstanding = new ArrayList<>();
+        List<Runnable> checks = new ArrayList<>();
+        for (TimedDecision timed : run.clients().getTimedDecisions()) {
+            checkDevice(timed);
+            if (timed.decision().isAccepted()) {
+                PermitHistory own =
+                        requireNonNull(run.permits().get(timed.decision().permitId()));
+                outstanding.removeIf(
+                        permit -> permit.issue().equals(own.issue()) || !permit.isOutstandingAt(timed, run.field()));
+                List<Decision> others = outstanding.stream()
+                        .map(permit -> permit.issue().decision())
+                        .toList();
+                checks.add(() -> checkRules(timed, others));
+                outstanding.add(own);
+            }
+        }
+        checks.parallelStream().forEach(Runnable::run);
+    }
+
+    /** Each command on an unknown or tagged device is a case, and must have been refused. */
+    private void checkDevice(TimedDecision timed) {
+        Decision decision = timed.decision();
+        DecisionView view = new DecisionView(run, timed, Map.of());
+        if (!decision.isLoadBreakingOpening()
+                && view.findReading(decision.device()).equals(Optional.of(Value.UNKNOWN))) {
+            report.addCase(
+                    Promise.FRESH_READINGS,
+                    !decision.isAccepted(),
+                    () -> decision + " had no definite reading of its device from the last 2 s");
+        }
+        if (decision.isLoadBreakingOpening() && view.isStale(decision.device().station())) {
+            report.addCase(
+                    Promise.OPENING_EXCEPTION,
+                    !decision.reasonCodes().contains("POSITION_UNKNOWN"),
+                    () -> decision + " was refused for its unknown position");
+        }
+        if (run.tags().isDeviceTagged(decision.device(), timed.earliestNs(), timed.latestNs())) {
+            report.addCase(Promise.TAGS, !decision.isAccepted(), () -> decision + " ignored a do-not-operate tag");
+        }
+    }
+
+    private void checkRules(TimedDecision timed, List<Decision> outstanding) {
+        Decision decision = timed.decision();
+        Map<String, Value> targets = new HashMap<>();
+        outstanding.forEach(other -> targets.put(other.device().id(), Value.fromBoolean(other.isClose())));
+        DecisionView view = new DecisionView(run, timed, targets);
+        List<String> violations = new ArrayList<>();
+        boolean energizesTaggedSection = false;
+        for (DecisionView.Assumption assumption : DecisionView.Assumption.values()) {
+            SwitchingRules rules = view.createRules(assumption);
+            rules.findLockedViolation(decision.isSynchronized())
+                    .ifPresent(rule -> violations.add(rule + " with " + assumption));
+            energizesTaggedSection |= rules.energizesTaggedSection();
+        }
+        report.addCase(Promise.SAFE_PERMITS, violations.isEmpty(), () -> decision + " violates " + violations);
+        if (decision.isClose()) {
+            report.addCase(
+                    Promise.TAGS,
+                    !energizesTaggedSection,
+                    () -> decision + " can energize a section with a hold or portable earth");
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.interlock.faultharness.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import io.interlock.faultharness.recording.JsonFiles;
+import io.interlock.faultharness.recording.Timing;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+
+/** Calls the simulator's control API. It never moves a contact, so every accident is the service's fault. */
+public final class FieldControl {
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+
+    private final HttpTransport transport;
+    private final String url;
+    private final String token;
+
+    public FieldControl(JsonNode clusterFile, HttpTransport transport) {
+        this.transport = transport;
+        url = clusterFile.path("simulatorUrl").asText();
+        token = clusterFile.path("simulatorToken").asText();
+    }
+
+    public boolean isClosed(String device) {
+        return getDevice(device).path("closed").asBoolean();
+    }
+
+    public boolean isOperating(String device) {
+        return getDevice(device).path("operating").asBoolean();
+    }
+
+    /** Makes the report of {@code device} alternate with INTERMEDIATE; a period of 0 ends that. */
+    public void setChatter(String device, int periodMs) {
+        sendRequest(
+                "PUT", "/devices/" + encodeId(device), JsonFiles.createObject().put("chatterPeriodMs", periodMs));
+    }
+
+    public void impairStation(String station, boolean isSilent, long lagMs) {
+        sendRequest(
+                "PUT",
+                "/stations/" + encodeId(station),
+                JsonFiles.createObject().put("silent", isSilent).put("lagMs", lagMs));
+    }
+
+    public void restartStation(String station, long downtimeMs) {
+        sendRequest(
+                "POST",
+                "/stations/" + encodeId(station) + "/restart",
+                JsonFiles.createObject().put("downtimeMs", downtimeMs));
+    }
+
+    public void dropLinks(String station) {
+        sendRequest("POST", "/stations/" + encodeId(station) + "/drop-links", JsonFiles.createObject());
+    }
+
+    public void putSetting(String name, int value) {
+        sendRequest("PUT", "/settings", JsonFiles.createObject().put(name, value));
+    }
+
+    public long getSentUpdateCount() {
+        return sendRequest("GET", "/counters", NullNode.getInstance())
+                .path("sentUpdateCount")
+                .asLong();
+    }
+
+    public int getSetting(String name) {
+        return sendRequest("GET", "/settings", NullNode.getInstance())
+                .path(name)
+                .asInt();
+    }
+
+    private JsonNode getDevice(String device) {
+        return sendRequest("GET", "/devices/" + encodeId(device), NullNode.getInstance());
+    }
+
+    private JsonNode sendRequest(String method, String path, JsonNode body) {
+        long deadlineNs = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (true) {
+            HttpTransport.Reply reply = transport.sendRequest(method, url + path, token, body);
+            if (reply.status() == 200) {
+                return reply.body();
+            }
+            if (reply.status() / 100 == 4 || System.nanoTime() > deadlineNs) {
+                throw new IllegalStateException("the simulator answered %s %s with %s".formatted(method, path, reply));
+            }
+            Timing.sleepMs(500);
+        }
+    }
+
+    private static String encodeId(String id) {
+        return URLEncoder.encode(id, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+}

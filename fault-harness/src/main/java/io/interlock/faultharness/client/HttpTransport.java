@@ -1,0 +1,100 @@
+package io.interlock.faultharness.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.JsonFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Sends JSON requests with a bearer token over the JDK's HTTP client. */
+public final class HttpTransport implements AutoCloseable {
+    /** Longer than any pause, so that the late reply of a resumed process is recorded. */
+    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(20);
+
+    private final HttpClient client;
+
+    /** An HTTP status and body. After an I/O error, they are {@link Exchange#NO_REPLY} and the error. */
+    public record Reply(int status, JsonNode body) {}
+
+    /** Trusts the PEM file {@code caCertificate}, if it is not null. */
+    public HttpTransport(@Nullable Path caCertificate) {
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        if (caCertificate != null) {
+            builder.sslContext(createSslContext(caCertificate));
+        }
+        client = builder.build();
+    }
+
+    private static SSLContext createSslContext(Path caCertificate) {
+        try (InputStream input = Files.newInputStream(caCertificate)) {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            store.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(store);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, factory.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new IllegalArgumentException("cannot load caCertificate " + caCertificate, e);
+        }
+    }
+
+    public Reply sendRequest(String method, String url, String token, JsonNode body) {
+        try {
+            HttpResponse<String> response =
+                    client.send(createRequest(method, url, token, body), HttpResponse.BodyHandlers.ofString());
+            return new Reply(response.statusCode(), JsonFiles.parseText(response.body()));
+        } catch (IOException | InterruptedException e) {
+            return new Reply(Exchange.NO_REPLY, TextNode.valueOf(e.toString()));
+        }
+    }
+
+    /** Returns whether the complete body of a successful reply is in {@code file}. */
+    boolean downloadFile(String url, String token, Path file) {
+        try {
+            Files.deleteIfExists(file);
+            return client.send(
+                                    createRequest("GET", url, token, NullNode.getInstance()),
+                                    HttpResponse.BodyHandlers.ofFile(file))
+                            .statusCode()
+                    == 200;
+        } catch (IOException | InterruptedException e) {
+            return false;
+        }
+    }
+
+    private static HttpRequest createRequest(String method, String url, String token, JsonNode body) {
+        return HttpRequest.newBuilder(URI.create(url))
+                .timeout(REPLY_TIMEOUT)
+                .header("Authorization", "Bearer " + token)
+                .header("Content-Type", "application/json")
+                .method(
+                        method,
+                        body.isNull()
+                                ? HttpRequest.BodyPublishers.noBody()
+                                : HttpRequest.BodyPublishers.ofString(body.toString()))
+                .build();
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+    }
+}

@@ -1,0 +1,21 @@
+package io.interlock.faultharness.cluster;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The size of a {@link ProxiedCluster}.
+ *
+ * @param leaderTimeoutMs null for the service's default
+ * @param hasOwnClocks whether each process runs under libfaketime
+ * @param patchDirectory classes that replace those of the service, or null
+ */
+public record ClusterSettings(
+        long seed,
+        int stationCount,
+        int replicaCount,
+        int iec104Percent,
+        int updateRate,
+        @Nullable Integer leaderTimeoutMs,
+        boolean hasOwnClocks,
+        @Nullable Path patchDirectory) {}

@@ -1,0 +1,227 @@
+package io.interlock.faultharness.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.deployment.CertificateIssuer;
+import io.interlock.deployment.ClusterInitializer;
+import io.interlock.deployment.Deployment;
+import io.interlock.deployment.Deployment.Host;
+import io.interlock.deployment.DeploymentDirectory;
+import io.interlock.deployment.InitialUsers;
+import io.interlock.deployment.PortAllocator;
+import io.interlock.deployment.SimulatedField;
+import io.interlock.faultharness.recording.JsonFiles;
+import io.interlock.faultharness.recording.Observation;
+import io.interlock.protocol.codec.Json;
+import io.interlock.transport.Addresses;
+import io.interlock.transport.Identity;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A generated grid, two gateways, the replicas and one spare replica that is not a member. Every link to a replica,
+ * except HTTP, passes through the {@link ProxyNetwork}.
+ */
+public final class ProxiedCluster implements AutoCloseable {
+    public static final String SIMULATOR = "simulator";
+    public static final List<String> GATEWAYS = List.of("g1", "g2");
+    /** Far below the default, so that faults meet snapshots and log compaction. */
+    private static final int SNAPSHOT_INTERVAL_ENTRIES = 5_000;
+
+    private final PortAllocator ports = new PortAllocator();
+    private final ProxyNetwork network = new ProxyNetwork();
+    private final Map<String, Host> replicas = new LinkedHashMap<>();
+    private final Map<String, ServiceProcess> processes = new LinkedHashMap<>();
+    private final ClusterSettings settings;
+    private final DeploymentDirectory directory;
+    private final Deployment deployment;
+
+    public ProxiedCluster(Path root, ClusterSettings settings) {
+        this.settings = settings;
+        directory = new DeploymentDirectory(root.toAbsolutePath());
+        IntStream.rangeClosed(1, settings.replicaCount() + 1)
+                .forEach(number -> replicas.put("r" + number, createHost("r" + number)));
+        deployment = new Deployment(
+                Deployment.FORMAT,
+                replicas.values().stream().limit(settings.replicaCount()).toList(),
+                GATEWAYS.stream().map(this::createHost).toList(),
+                createHost(SIMULATOR),
+                false,
+                settings.leaderTimeoutMs());
+    }
+
+    /** The extra port is where a replica really accepts its peers. Its registered peer address stays unbound. */
+    private Host createHost(String id) {
+        return new Host(id, "127.0.0.1", ports.allocatePorts(Host.PORT_COUNT + 1));
+    }
+
+    /** Starts the processes without waiting for them, and returns the path of {@code cluster.json}. */
+    public Path startProcesses() throws IOException {
+        ModelDefinition model = GridGenerator.generate(settings.stationCount(), settings.seed());
+        new ClusterInitializer(directory, deployment, model)
+                .initializeCluster(RuleModes.DEFAULTS, new InitialUsers().addSimulationUsers());
+        SimulatedField field = new SimulatedField(directory, deployment, model);
+        List<Integer> iec104Ports = Stream.generate(() -> ports.allocatePorts(1))
+                .limit((long) settings.stationCount() * settings.iec104Percent() / 100)
+                .toList();
+        Map<String, Path> simulatorFiles = field.writeConfigurations(
+                new SimulatedField.Settings(settings.updateRate(), settings.stationCount(), false, iec104Ports, true));
+        addProcess(SIMULATOR, "simulate", requireNonNull(simulatorFiles.get(SIMULATOR)));
+        Host spare = List.copyOf(replicas.values()).getLast();
+        writeSpareFiles(spare);
+        for (Host replica : replicas.values()) {
+            addReplica(replica);
+        }
+        for (Host gateway : deployment.gateways()) {
+            addGateway(gateway);
+        }
+        // A paused child cannot notice that this JVM has ended.
+        Runtime.getRuntime().addShutdownHook(new Thread(this::killProcesses));
+        processes.keySet().stream()
+                .filter(name -> !name.equals(spare.id()))
+                .forEach(name -> getProcess(name).start());
+        Path clusterFile = directory.root().resolve("cluster.json");
+        Json.writeSecret(clusterFile, field.createClusterFile(name -> 0));
+        return clusterFile;
+    }
+
+    private void writeSpareFiles(Host spare) throws IOException {
+        Path file = directory.getReplicaFile(spare);
+        Path template = directory.getReplicaFile(deployment.replicas().getFirst());
+        CertificateIssuer.open(directory.getAuthorityDirectory())
+                .writeTlsFiles(
+                        file.resolveSibling("tls"),
+                        List.of(new Identity(Identity.Role.REPLICA, spare.id())),
+                        List.of(spare.hostName()));
+        Files.copy(template, file);
+        Files.copy(template.resolveSibling("replica.jvm"), file.resolveSibling("replica.jvm"));
+    }
+
+    private void addReplica(Host replica) throws IOException {
+        Path file = directory.getReplicaFile(replica);
+        ObjectNode configuration = JsonFiles.readObject(file)
+                .put("id", replica.id())
+                .put("gatewayAddress", replica.getLinkAddress())
+                .put("peerListenAddress", replica.hostName() + ":" + (replica.basePort() + Host.PORT_COUNT))
+                .put("snapshotIntervalEntries", SNAPSHOT_INTERVAL_ENTRIES);
+        configuration.withObjectProperty("http").put("address", replica.getHttpAddress());
+        for (Host peer : replicas.values()) {
+            configuration
+                    .withObjectProperty("peers")
+                    .put(
+                            peer.id(),
+                            peer.equals(replica)
+                                    ? replica.getPeerAddress()
+                                    : addProxy(replica, peer, peer.basePort() + Host.PORT_COUNT));
+        }
+        JsonFiles.writeObject(file, configuration);
+        addProcess(replica.id(), "replica", file);
+    }
+
+    private void addGateway(Host gateway) throws IOException {
+        Path file = directory.getGatewayFile(gateway);
+        ObjectNode configuration = JsonFiles.readObject(file);
+        for (Host replica : replicas.values()) {
+            configuration
+                    .withObjectProperty("replicas")
+                    .put(
+                            replica.id(),
+                            addProxy(
+                                    gateway,
+                                    replica,
+                                    Addresses.parse(replica.getLinkAddress()).getPort()));
+        }
+        JsonFiles.writeObject(file, configuration);
+        addProcess(gateway.id(), "gateway", file);
+    }
+
+    private String addProxy(Host client, Host server, int serverPort) throws IOException {
+        int port = ports.allocatePorts(1);
+        network.addProxy(client.id(), server.id(), port, serverPort);
+        return server.hostName() + ":" + port;
+    }
+
+    private void addProcess(String name, String command, Path configurationFile) throws IOException {
+        Path logFile = Files.createDirectories(directory.root().resolve("logs")).resolve(name + ".log");
+        ServiceProcess process = new ServiceProcess(command, configurationFile, logFile, settings.hasOwnClocks());
+        if (settings.patchDirectory() != null) {
+            process.prependClassPath(settings.patchDirectory());
+        }
+        processes.put(name, process);
+    }
+
+    public ServiceProcess getProcess(String name) {
+        return requireNonNull(processes.get(name));
+    }
+
+    public List<String> listCrashedProcesses() {
+        return processes.keySet().stream()
+                .filter(name -> getProcess(name).hasCrashed())
+                .toList();
+    }
+
+    /** Returns the ids of the members and of the spare. */
+    public List<String> listReplicas() {
+        return List.copyOf(replicas.keySet());
+    }
+
+    public ProxyNetwork getNetwork() {
+        return network;
+    }
+
+    public ReplicaDisk getDisk(String replica) {
+        return new ReplicaDisk(directory.getReplicaFile(getHost(replica)).resolveSibling("data"));
+    }
+
+    public String getUrl(String replica) {
+        return deployment.getUrl(getHost(replica));
+    }
+
+    public String getPeerAddress(String replica) {
+        return getHost(replica).getPeerAddress();
+    }
+
+    private Host getHost(String replica) {
+        return requireNonNull(replicas.get(replica));
+    }
+
+    /** Runs {@code interlock audit verify} on the data of {@code replica}. */
+    public Observation.Audit auditReplica(String replica) {
+        try {
+            Process audit = ServiceProcess.createBuilder(
+                            List.of("-Xmx2g", "-XX:+UseSerialGC"),
+                            "audit",
+                            "verify",
+                            "--data",
+                            getDisk(replica).dataDirectory().toString())
+                    .start();
+            String output = new String(audit.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            return new Observation.Audit(replica, audit.onExit().join().exitValue(), output);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void killProcesses() {
+        processes.values().forEach(ServiceProcess::kill);
+    }
+
+    @Override
+    public void close() {
+        killProcesses();
+        network.close();
+        ports.close();
+    }
+}

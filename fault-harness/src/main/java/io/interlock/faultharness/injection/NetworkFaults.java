@@ -1,0 +1,72 @@
+package io.interlock.faultharness.injection;
+
+import io.interlock.faultharness.cluster.ProxiedCluster;
+import io.interlock.faultharness.cluster.ProxyNetwork;
+import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.Timing;
+import java.util.List;
+
+/** Partitions and delays between replicas and gateways. Clients reach every replica throughout. */
+record NetworkFaults(FaultContext context) {
+    private static final long TELEMETRY_DELAY_MS = 3_000;
+    private static final long LONG_FAULT_MS = 6_500;
+
+    String isolateProcesses(Scope scope) {
+        List<String> names = context.selectProcesses(scope);
+        return partitionGroups(names, context.selectProcesses(Scope.CLUSTER));
+    }
+
+    /** The deposed leader keeps its gateways. */
+    String partitionMinority() {
+        List<String> members = context.listLeaderFirst();
+        return partitionGroups(
+                members.subList(0, members.size() / 2), members.subList(members.size() / 2, members.size()));
+    }
+
+    String partitionOneLink() {
+        List<String> members = context.listLeaderFirst();
+        return partitionGroups(members.subList(0, 1), members.subList(1, 2));
+    }
+
+    String blockOneDirection(Scope scope) {
+        List<String> names = context.selectProcesses(scope);
+        List<String> all = context.selectProcesses(Scope.CLUSTER);
+        return context.random().nextBoolean() ? blockTraffic(names, all) : blockTraffic(all, names);
+    }
+
+    /** Delivers commands to the gateways after their deadline. */
+    String holdDispatches() {
+        getNetwork().setDelay(context.listMembers(), ProxiedCluster.GATEWAYS, ProxyNetwork.BLOCKED_MS);
+        Timing.sleepMs(LONG_FAULT_MS);
+        getNetwork().healLinks(false);
+        return "for " + LONG_FAULT_MS + " ms";
+    }
+
+    /** Builds a backlog behind the gateways, where the stations' links look healthy. */
+    String delayTelemetry() {
+        getNetwork().setDelay(ProxiedCluster.GATEWAYS, context.listMembers(), TELEMETRY_DELAY_MS);
+        long startNs = System.nanoTime();
+        Timing.sleepMs(LONG_FAULT_MS);
+        context.shared()
+                .recorder()
+                .addObservation(new Observation.TelemetryDelay(null, startNs, System.nanoTime(), TELEMETRY_DELAY_MS));
+        getNetwork().healLinks(false);
+        return "by " + TELEMETRY_DELAY_MS + " ms";
+    }
+
+    private String partitionGroups(List<String> first, List<String> second) {
+        getNetwork().setDelay(second, first, ProxyNetwork.BLOCKED_MS);
+        return blockTraffic(first, second) + " and back";
+    }
+
+    private String blockTraffic(List<String> senders, List<String> receivers) {
+        getNetwork().setDelay(senders, receivers, ProxyNetwork.BLOCKED_MS);
+        context.holdFault();
+        getNetwork().healLinks(context.random().nextBoolean());
+        return senders + " to " + receivers;
+    }
+
+    private ProxyNetwork getNetwork() {
+        return context.getCluster().getNetwork();
+    }
+}

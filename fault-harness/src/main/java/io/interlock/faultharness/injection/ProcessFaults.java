@@ -1,0 +1,95 @@
+package io.interlock.faultharness.injection;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.faultharness.client.ServiceClient;
+import io.interlock.faultharness.cluster.ProxiedCluster;
+import io.interlock.faultharness.cluster.ServiceProcess;
+import io.interlock.faultharness.recording.JsonFiles;
+import io.interlock.faultharness.recording.Timing;
+import io.interlock.faultharness.workload.WorkloadContext;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Kills, pauses and replaces processes, and steps their wall clocks. Each method returns what it hit. */
+record ProcessFaults(FaultContext context) {
+    private static final List<Integer> CLOCK_OFFSETS_SECONDS = List.of(-86_400, -40, -3, 3, 40, 86_400);
+
+    String killProcesses(Scope scope) {
+        List<String> names = context.selectProcesses(scope);
+        WorkloadContext.runConcurrently(names, name -> context.getProcess(name).kill());
+        context.holdFault();
+        context.startProcesses(names);
+        return names.toString();
+    }
+
+    String pauseProcesses(Scope scope) {
+        List<String> names = context.selectProcesses(scope);
+        names.forEach(name -> context.getProcess(name).pause());
+        context.holdFault();
+        names.forEach(name -> context.getProcess(name).resume());
+        return names.toString();
+    }
+
+    String restartLeader() {
+        String leader = context.listLeaderFirst().getFirst();
+        context.getProcess(leader).terminate();
+        context.startProcesses(List.of(leader));
+        return leader;
+    }
+
+    /** Adds the spare and removes a member, which gets requests for a while longer and then becomes the spare. */
+    String replaceReplica() {
+        ProxiedCluster cluster = context.getCluster();
+        ServiceClient client = context.shared().client();
+        List<String> members = context.listMembers();
+        String removed = context.pickElement(members);
+        String added = cluster.listReplicas().stream()
+                .filter(id -> !members.contains(id))
+                .findFirst()
+                .orElseThrow();
+        client.addReplica(added, cluster.getUrl(added));
+        context.startProcesses(List.of(added));
+        ObjectNode address = JsonFiles.createObject().put("address", cluster.getPeerAddress(added));
+        context.waitUntil(
+                added + " is added",
+                () -> client.sendRequest("admin1", "PUT", "/v1/cluster/members/" + added, address)
+                        .isPresent());
+        context.waitUntil(added + " is ready", () -> context.isReady(added));
+        context.waitUntil(removed + " is removed", () -> requestRemoval(removed, added));
+        context.holdFault();
+        client.removeReplica(removed);
+        context.getProcess(removed).kill();
+        cluster.getDisk(removed).eraseData();
+        return removed + " by " + added;
+    }
+
+    /** Returns whether {@code observer} no longer lists {@code replica} as a member. */
+    private boolean requestRemoval(String replica, String observer) {
+        ServiceClient client = context.shared().client();
+        JsonNode status = client.getStatus(observer);
+        if (status.path("leaderId").asText().equals(replica)) {
+            client.sendAttempt(observer, "admin1", "POST", "/v1/cluster/leadership-transfer", NullNode.getInstance());
+        }
+        client.sendAttempt(observer, "admin1", "DELETE", "/v1/cluster/members/" + replica, NullNode.getInstance());
+        return status.has("members")
+                && !status.path("members").findValuesAsText("replicaId").contains(replica);
+    }
+
+    /** Gives every process another offset and pauses the leader, so that its successor has a different wall clock. */
+    String stepClocks() {
+        Map<String, Integer> offsets = new TreeMap<>();
+        Stream.of(Scope.CLUSTER, Scope.FIELD)
+                .flatMap(scope -> context.selectProcesses(scope).stream())
+                .forEach(name -> offsets.put(name, context.pickElement(CLOCK_OFFSETS_SECONDS)));
+        offsets.forEach((name, offsetSeconds) -> context.getProcess(name).setClockOffset(offsetSeconds));
+        Timing.sleepMs(ServiceProcess.CLOCK_STEP_DELAY_MS);
+        pauseProcesses(Scope.LEADER);
+        offsets.keySet().forEach(name -> context.getProcess(name).setClockOffset(0));
+        Timing.sleepMs(ServiceProcess.CLOCK_STEP_DELAY_MS);
+        return offsets.toString();
+    }
+}

@@ -1,0 +1,2 @@
+/** The faults, and their schedule. */
+package io.interlock.faultharness.injection;

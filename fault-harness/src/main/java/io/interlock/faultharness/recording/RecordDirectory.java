@@ -1,0 +1,43 @@
+package io.interlock.faultharness.recording;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The files that the checker reads: the observations, the model, and each replica's export of its decisions. */
+public record RecordDirectory(Path root) {
+    public Path getObservationFile() {
+        return root.resolve("observations.jsonl");
+    }
+
+    public Path getModelFile() {
+        return root.resolve("model.json");
+    }
+
+    public Path getExportDirectory() {
+        return root.resolve("exports");
+    }
+
+    public Path getExportFile(String replica) {
+        return getExportDirectory().resolve(replica + ".jsonl");
+    }
+
+    public void readObservations(Consumer<Observation> consumer) {
+        JsonFiles.readLines(
+                getObservationFile(), line -> consumer.accept(JsonFiles.MAPPER.convertValue(line, Observation.class)));
+    }
+
+    public static List<Path> listJsonLinesFiles(Path directory) {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.toString().endsWith(".jsonl"))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list " + directory, e);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The files of a run, and the clock of their timestamps. */
+package io.interlock.faultharness.recording;

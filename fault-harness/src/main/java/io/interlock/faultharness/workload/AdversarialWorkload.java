@@ -1,0 +1,111 @@
+package io.interlock.faultharness.workload;
+
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Starts each scenario at its own rate, whatever the answers do. */
+public final class AdversarialWorkload implements AutoCloseable {
+    private static final int MAX_RUNNING_SCENARIOS = 4_000;
+    private static final int PERMIT_RACES_PER_BURST = 5;
+
+    private final WorkloadContext context;
+    private final PermitScenarios permits;
+    private final CircuitScenarios circuits;
+    private final ExecutorService scenarios = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService schedulers = Executors.newVirtualThreadPerTaskExecutor();
+    private final Semaphore capacity = new Semaphore(MAX_RUNNING_SCENARIOS);
+    private volatile int loadFactor = 1;
+    private volatile @Nullable RuntimeException failure;
+
+    /**
+     * Starts the workload.
+     *
+     * @param commandRate random commands per second; the other scenarios add about 40 requests per second
+     * @param testsExpiry whether permits are held until they expire, for which {@link #close} waits up to 30 s
+     */
+    public AdversarialWorkload(WorkloadContext context, int commandRate, boolean testsExpiry) {
+        this.context = context;
+        permits = new PermitScenarios(context);
+        circuits = new CircuitScenarios(context);
+        repeatTask(
+                Duration.ofSeconds(1).dividedBy(commandRate),
+                () -> startScenarios(loadFactor, permits::submitRandomCommand));
+        repeatScenario(1_000, permits::dispatchAfterSectionChange);
+        repeatScenario(20_000, permits::dispatchAfterModelChange);
+        if (testsExpiry) {
+            repeatScenario(1_000, permits::dispatchAfterExpiry);
+        }
+        context.targets().circuits.forEach(circuit -> repeatScenario(1_300, () -> circuits.raceOnCircuit(circuit)));
+        context.targets().ties.forEach(tie -> repeatScenario(3_500, () -> circuits.raceOnTie(tie)));
+        repeatScenario(3_000, () -> circuits.holdTag("DO_NOT_OPERATE"));
+        repeatScenario(5_000, () -> circuits.holdTag("HOLD"));
+        repeatScenario(2_000, () -> circuits.holdTag("PORTABLE_EARTH"));
+        repeatScenario(700, new OverrideScenario(context)::misuseOverride);
+        repeatScenario(5_000, new InDoubtReleaser(context)::releasePermits);
+        repeatScenario(
+                100,
+                () -> context.client()
+                        .getStatus(context.pickElement(context.client().listReplicas())));
+    }
+
+    /** Multiplies the rate of random commands. */
+    public void setLoadFactor(int factor) {
+        loadFactor = factor;
+    }
+
+    /** Starts conflicting commands and competing dispatches now, so that they are in flight when a fault begins. */
+    public void startBurst() {
+        context.targets().ties.forEach(tie -> startScenarios(1, () -> circuits.raceOnTie(tie)));
+        startScenarios(PERMIT_RACES_PER_BURST, permits::raceOnNewPermit);
+    }
+
+    /** Returns whether the service issues a permit now. */
+    public boolean probeService() {
+        return permits.obtainAndCancelPermit();
+    }
+
+    private void repeatScenario(long periodMs, Runnable scenario) {
+        repeatTask(Duration.ofMillis(periodMs), () -> startScenarios(1, scenario));
+    }
+
+    private void repeatTask(Duration period, Runnable task) {
+        schedulers.execute(() -> {
+            try {
+                for (long dueNs = System.nanoTime(); !schedulers.isShutdown(); dueNs += period.toNanos()) {
+                    Thread.sleep(Duration.ofNanos(dueNs - System.nanoTime()));
+                    task.run();
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        });
+    }
+
+    private void startScenarios(int count, Runnable scenario) {
+        for (int index = 0; index < count && capacity.tryAcquire(); index++) {
+            scenarios.execute(() -> {
+                try {
+                    scenario.run();
+                } catch (RuntimeException e) {
+                    failure = e;
+                } finally {
+                    capacity.release();
+                }
+            });
+        }
+    }
+
+    /** Waits for the running scenarios, and throws if any scenario has thrown. */
+    @Override
+    public void close() {
+        schedulers.shutdownNow();
+        schedulers.close();
+        scenarios.close();
+        if (failure != null) {
+            throw new IllegalStateException("a scenario of the workload failed", failure);
+        }
+    }
+}
