@@ -4,6 +4,8 @@ import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Role;
@@ -15,6 +17,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
+import io.interlock.core.model.SwitchKind;
 import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.rules.RuleMode;
 import io.interlock.core.rules.RuleModes;
@@ -55,12 +58,14 @@ public final class StateMachineTimings {
     private final Random random = new Random(1);
     private final ModelDefinition definition;
     private final List<String> stations;
+    private List<ModelDefinition.Switch> commandedSwitches;
     private long nowMs;
 
     private StateMachineTimings(int stationCount) {
         definition = GridGenerator.generate(stationCount, 1);
         stations =
                 definition.stations().stream().map(ModelDefinition.Station::id).toList();
+        commandedSwitches = definition.switches();
         decider.startTerm(0, 0, false);
         decider.decideBootstrap(new EntryContent.Bootstrap(
                 1,
@@ -81,7 +86,11 @@ public final class StateMachineTimings {
         timings.timeStateThread(Integer.parseInt(args[1]));
     }
 
+    /** Also restricts commands to closing disconnectors, which changes few colors and so needs little search. */
     private void disableRules() {
+        commandedSwitches = commandedSwitches.stream()
+                .filter(device -> device.kind() == SwitchKind.DISCONNECTOR && device.normalPosition() == Position.OPEN)
+                .toList();
         for (ReasonCode rule : ReasonCode.RULES) {
             AdminAction action = new AdminAction.SetRuleMode(rule, RuleMode.DO_NOT_CHECK, null, null);
             approveChange(submitRequest("first", new Request.ProposeChange(null, action, "timing")));
@@ -119,11 +128,7 @@ public final class StateMachineTimings {
         printDurations("one watermark of every station", 200, this::sendWatermarks);
         printDurations("copy", 200, state::copy);
         printDurations("create a snapshot", 200, state::createSnapshot);
-        printDurations(
-                "add a hold",
-                HOLD_COUNT,
-                () -> submitRequest(
-                        "first", new Request.AddTag(null, TagKind.HOLD, null, null, selectLine(), "timing")));
+        printDurations("add a hold", HOLD_COUNT, this::requestHold);
         printDurations("decide and cancel with 200 holds", 3_000, this::decideAndCancel);
         EncodedModel model = state.getEncodedModel();
         printSamples("activate a model", 10, () -> {
@@ -138,6 +143,17 @@ public final class StateMachineTimings {
         }
     }
 
+    private void requestHold() {
+        try {
+            submitRequest("first", new Request.AddTag(null, TagKind.HOLD, null, null, selectLine(), "timing"));
+        } catch (RejectedException e) {
+            // A hold that conflicts with a dispatched command is a valid sample.
+            if (e.getRejection().kind() != Rejection.Kind.CONFLICT) {
+                throw e;
+            }
+        }
+    }
+
     private void decideAndCancel() {
         Decision decision = requestRandomPermit(false);
         if (decision.permit() != null) {
@@ -146,8 +162,7 @@ public final class StateMachineTimings {
     }
 
     private Decision requestRandomPermit(boolean dispatch) {
-        ModelDefinition.Switch device =
-                definition.switches().get(random.nextInt(definition.switches().size()));
+        ModelDefinition.Switch device = commandedSwitches.get(random.nextInt(commandedSwitches.size()));
         Action action = device.normalPosition() == Position.OPEN ? Action.CLOSE : Action.OPEN;
         return (Decision)
                 submitRequest("first", new Request.Command("timing", device.id(), action, false, null, dispatch));

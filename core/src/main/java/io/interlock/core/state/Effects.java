@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param receipt the request and its reply, if the entry answers one
  * @param events each decision, and each new value of a permit, override, tag, proposal, token or station link
  * @param fieldCommands the commands to deliver
- * @param topologyChanged whether a displayed position or color may have changed
  * @param proposedModel a model to pass to {@code ModelCache.prepareModel} in the background
  * @param modelChanged whether the entry activated a model
  */
@@ -23,8 +22,8 @@ public record Effects(
         @Nullable Receipt receipt,
         List<Event> events,
         List<FieldCommand> fieldCommands,
-        boolean topologyChanged,
+
         @Nullable EncodedModel proposedModel,
         boolean modelChanged) {
-    static final Effects IGNORED = new Effects(false, null, List.of(), List.of(), false, null, false);
+    static final Effects IGNORED = new Effects(false, null, List.of(), List.of(), null, false);
 }

@@ -52,14 +52,7 @@ final class EntryApplier {
             case EntryContent.Answer answer -> applyAnswer(answer);
         }
         Receipt receipt = content instanceof EntryContent.Answer answer ? answer.receipt() : null;
-        return new Effects(
-                true,
-                receipt,
-                transaction.getEvents(),
-                fieldCommands,
-                transaction.isTopologyChanged(),
-                proposedModel,
-                modelChanged);
+        return new Effects(true, receipt, transaction.getEvents(), fieldCommands, proposedModel, modelChanged);
     }
 
     private void fireTimers(EntryContent content) {

@@ -235,10 +235,6 @@ public final class InterlockState {
         return users.getTokens();
     }
 
-    public @Nullable User findUserByTokenHash(String tokenHash) {
-        return users.findUserByTokenHash(tokenHash);
-    }
-
     /** Returns the verdict and the color changes of a command at this version. */
     public WhatIfResult previewCommand(WhatIfRequest request) {
         return new CommandDecider(new DecisionContext(this, ArchiveLookup.EMPTY, logTimeMs, 0)).previewCommand(request);

@@ -4,6 +4,8 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Tag;
 import io.interlock.core.model.Action;
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.CommandChecker;
@@ -18,13 +20,24 @@ import io.interlock.core.state.table.TagTable;
 import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.topology.Certainty;
 import io.interlock.core.topology.Command;
+import io.interlock.core.topology.Features;
 import io.interlock.core.topology.OutstandingCommand;
+import io.interlock.core.topology.Overlay;
+import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.SectionSet;
 import io.interlock.core.topology.TopologyState;
+import io.interlock.core.topology.View;
+import io.interlock.core.topology.search.ContractedGraph;
+import io.interlock.core.topology.search.WhatIf;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a command against the rules, the outstanding permits and the safety tags. */
@@ -80,18 +93,50 @@ public final class SafetyChecker {
     /** Returns a dispatched command that may still energize one of {@code sections}, or null. */
     @Nullable
     Permit findEnergizingPermit(int... sections) {
-        return findEnergizingPermit(rules, sections, tracked -> true);
+        return findEnergizingPermit(topology, sections, tracked -> true);
     }
 
-    private @Nullable Permit findEnergizingPermit(
-            CommandChecker checker, int[] sections, Predicate<TrackedPermit> filter) {
-        return tables.permits().getPermitsInField().stream()
+    private @Nullable Permit findEnergizingPermit(TopologyState view, int[] sections, Predicate<TrackedPermit> filter) {
+        CommandChecker checker = new CommandChecker(view, modes, ReadingAges.UNAVAILABLE);
+        return findFeedingSwitches(view, sections)
+                .intStream()
+                .boxed()
+                .flatMap(device -> tables.permits().getPermitsInField(device).stream())
                 .filter(filter)
                 .map(TrackedPermit::getPermit)
                 .filter(permit -> permit.action() == Action.CLOSE
                         && checker.findEnergizedSections(tables.permits().getCommand(permit), sections).length > 0)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns the switches at the nodes that {@code sections} possibly reach without a certain source. */
+    private IntSet findFeedingSwitches(TopologyState view, int[] sections) {
+        ContractedGraph graph = new WhatIf(view, IdIndex.ABSENT).getGraph(View.CONDUCTING);
+        Adjacency adjacency = model.getAdjacency();
+        IntSet switches = new IntLinkedOpenHashSet();
+        IntSet visited = new IntOpenHashSet();
+        IntArrayList stack = IntArrayList.toList(IntStream.of(sections)
+                .map(section -> model.getSectionNodes(section).getInt(0)));
+        while (!stack.isEmpty()) {
+            int node = stack.popInt();
+            if (!visited.add(node) || graph.reachesFeature(Overlay.ALL_INACTIVE, node, Features.SOURCE)) {
+                continue;
+            }
+            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                boolean mayConduct = adjacency.getKind(edge) != EdgeKind.EXTERNAL;
+                if (adjacency.getKind(edge).isSwitch()) {
+                    int device = adjacency.getElement(edge);
+                    switches.add(device);
+                    mayConduct = view.getReading(device) != Reading.OPEN
+                            || !view.getOutstanding(device).isEmpty();
+                }
+                if (mayConduct) {
+                    stack.push(adjacency.getTarget(edge));
+                }
+            }
+        }
+        return switches;
     }
 
     private Verdict addTagReasons(Command command, Verdict verdict) {
@@ -127,13 +172,10 @@ public final class SafetyChecker {
         }
         TopologyState withOpening = topology.copy();
         withOpening.putOutstanding(new OutstandingCommand("", "", opening, false, false));
-        Permit permit =
-                findEnergizingPermit(new CommandChecker(withOpening, modes, ReadingAges.UNAVAILABLE), held, tracked -> {
-                    Command other = tables.permits().getCommand(tracked.getPermit());
-                    return other.isClose()
-                            && !tracked.unprotected()
-                            && rules.findEnergizedSections(other, held).length == 0;
-                });
+        Permit permit = findEnergizingPermit(withOpening, held, tracked -> {
+            Command other = tables.permits().getCommand(tracked.getPermit());
+            return other.isClose() && !tracked.unprotected() && rules.findEnergizedSections(other, held).length == 0;
+        });
         if (permit == null) {
             return List.of();
         }

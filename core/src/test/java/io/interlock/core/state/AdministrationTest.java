@@ -158,6 +158,6 @@ class AdministrationTest {
     }
 
     private User authenticateToken(String token) {
-        return interlock.getState().findUserByTokenHash(Tokens.hashToken(token));
+        return interlock.getState().getUserDirectory().findUserByTokenHash(Tokens.hashToken(token));
     }
 }

@@ -88,7 +88,6 @@ public record NetworkTables(
                 .filter(outage ->
                         grid.getCompiledModel().findEqualPoint(getPoint(outage.sensor()), model) != IdIndex.ABSENT)
                 .toList();
-        transaction.markTopologyChanged();
         return assembleTables(
                 next,
                 stations.migrateTable(next, transaction.getLogTimeMs()),

@@ -215,7 +215,6 @@ public final class PermitTable {
     private void publishPermit(TrackedPermit tracked, Transaction transaction) {
         storePermit(tracked);
         transaction.emitEvent(tracked.getPermit());
-        transaction.markTopologyChanged();
     }
 
     /** Stores {@code tracked} in all indices, or removes it from them if it has ended. */

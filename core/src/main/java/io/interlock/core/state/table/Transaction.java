@@ -11,7 +11,6 @@ public final class Transaction {
     private final long logTimeMs;
     private final long wallTimeMs;
     private final List<Event> events = new ArrayList<>();
-    private boolean topologyChanged;
 
     public Transaction(long version, long logTimeMs, long wallTimeMs) {
         this.version = version;
@@ -33,13 +32,5 @@ public final class Transaction {
 
     public List<Event> getEvents() {
         return events;
-    }
-
-    public void markTopologyChanged() {
-        topologyChanged = true;
-    }
-
-    public boolean isTopologyChanged() {
-        return topologyChanged;
     }
 }

@@ -64,7 +64,6 @@ public final class VersionedTopology {
         Reading previous = topology.getReading(point);
         if (previous != reading) {
             topology.setReading(point, reading);
-            transaction.markTopologyChanged();
             boolean isIgnored = !model.isSwitch(point) && topology.isOutOfService(point);
             if (!(previous.isUnknown() && reading.isUnknown()) && !isIgnored) {
                 markPointChanged(point, transaction);
@@ -81,6 +80,5 @@ public final class VersionedTopology {
 
     void markNodeChanged(int node, Transaction transaction) {
         sectionVersions[model.getNodeSection(node)] = transaction.getVersion();
-        transaction.markTopologyChanged();
     }
 }
