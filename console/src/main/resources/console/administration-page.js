@@ -19,23 +19,37 @@ export function proposeChange(title, fields, createAction) {
 function editUser(account) {
   const fields = [
     { name: "allStations", label: "May operate in all stations", type: "checkbox", checked: account.allStations },
-    { name: "stations", label: "Otherwise, one station id on each line", multiline: true, value: account.stations.join("\n") },
+    {
+      name: "stations",
+      label: "Otherwise, one station id on each line",
+      multiline: true,
+      value: account.stations.join("\n"),
+    },
     { name: "disabled", label: "Disabled", type: "checkbox", checked: account.disabled },
   ];
   proposeChange(`Change ${account.name}`, fields, (values) => ({
     type: "updateUser",
-    user: { ...account, allStations: "allStations" in values, disabled: "disabled" in values, stations: values.stations.split(/\r?\n/).filter(Boolean) },
+    user: {
+      ...account,
+      allStations: "allStations" in values,
+      disabled: "disabled" in values,
+      stations: values.stations.split(/\r?\n/).filter(Boolean),
+    },
   }));
 }
 
 function createChangeActions(change, user) {
   const path = encodePath`/v1/changes/${change.id}`;
   const subject = JSON.stringify(change.action);
-  return createElement("div", { class: "actions" },
+  return createElement(
+    "div",
+    { class: "actions" },
     change.action.type === "issueToken"
       ? createElement("small", {}, "Approve with the CLI, which generates the second share.")
-      : change.proposedBy !== user.name && createConfirmedButton("Approve", subject, () => submitRequest("POST", `${path}/approve`)),
-    createConfirmedButton("Reject", subject, () => submitRequest("DELETE", path)));
+      : change.proposedBy !== user.name &&
+          createConfirmedButton("Approve", subject, () => submitRequest("POST", `${path}/approve`)),
+    createConfirmedButton("Reject", subject, () => submitRequest("DELETE", path)),
+  );
 }
 
 export function createAdministrationPage({ user }) {
@@ -50,13 +64,17 @@ export function createAdministrationPage({ user }) {
   const outageColumns = {
     Sensor: (outage) => outage.sensor,
     "Returns in": (outage) => createCountdown(outage.expiresAtLogTimeMs),
-    "": ({ sensor }) => isAdministrator &&
-      createButton("Return to service…", () => proposeChange(`Return ${sensor} to service`, [], () => ({ type: "resumeSensor", sensor }))),
+    "": ({ sensor }) =>
+      isAdministrator &&
+      createButton("Return to service…", () =>
+        proposeChange(`Return ${sensor} to service`, [], () => ({ type: "resumeSensor", sensor })),
+      ),
   };
   const userColumns = {
     User: (account) => [account.name, account.disabled && [" ", createBadge("DISABLED")]],
     Roles: (account) => account.roles.map(formatConstant).join(", "),
-    "Area of responsibility": (account) => (account.allStations ? "all stations" : account.stations.map(getStationName).join(", ")),
+    "Area of responsibility": (account) =>
+      account.allStations ? "all stations" : account.stations.map(getStationName).join(", "),
     "": (account) => isAdministrator && createButton("Change…", () => editUser(account)),
   };
   return createTablePage("change", [

@@ -35,13 +35,18 @@ export class CommandFlow {
   }
 
   async requestOverride(justification) {
-    this.override = await submitRequest("POST", "/v1/overrides", { decisionId: this.decision.decisionId, justification });
+    this.override = await submitRequest("POST", "/v1/overrides", {
+      decisionId: this.decision.decisionId,
+      justification,
+    });
     this.onChange();
   }
 
   isOverridable() {
-    return this.decision?.outcome === "REFUSED" &&
-      this.decision.reasons.every((reason) => reason.mode === "OVERRIDABLE" && !reason.dependsOnUnknown);
+    return (
+      this.decision?.outcome === "REFUSED" &&
+      this.decision.reasons.every((reason) => reason.mode === "OVERRIDABLE" && !reason.dependsOnUnknown)
+    );
   }
 
   /** Polls whatever can still change. A failed poll is repeated at the next heartbeat. */

@@ -15,9 +15,17 @@ function createPreview({ preview, previewError }) {
   return [
     createElement("p", { class: "preview" }, "Would be ", createBadge(preview.outcome)),
     createReasons(preview),
-    createElement("p", { class: "muted" }, `Sections that would change color (shown as a halo): ${colorChanges.length}`),
+    createElement(
+      "p",
+      { class: "muted" },
+      `Sections that would change color (shown as a halo): ${colorChanges.length}`,
+    ),
     loadsLost.length > 0 &&
-      createElement("p", { class: "note" }, `Loads lost (${loadsLost.length}): ${loadsLost.slice(0, MAX_LISTED_LOADS).join(", ")}`),
+      createElement(
+        "p",
+        { class: "note" },
+        `Loads lost (${loadsLost.length}): ${loadsLost.slice(0, MAX_LISTED_LOADS).join(", ")}`,
+      ),
   ];
 }
 
@@ -25,30 +33,59 @@ function createPermitStage(flow) {
   const { permit } = flow;
   const isIssued = permit.state === "ISSUED";
   return [
-    createElement("p", { class: "permit" }, "Permit ", createBadge(permit.state), isIssued && [" expires in ", createCountdown(permit.expiresAtLogTimeMs)]),
+    createElement(
+      "p",
+      { class: "permit" },
+      "Permit ",
+      createBadge(permit.state),
+      isIssued && [" expires in ", createCountdown(permit.expiresAtLogTimeMs)],
+    ),
     createElement("p", { class: "muted" }, permit.detail),
     createReasons(flow.decision),
-    isIssued && createElement("div", { class: "actions" },
-      // "Cancel permit" takes the position of "Request permit", so that a double click does not dispatch.
-      createButton("Cancel permit", () => flow.cancelPermit()),
-      createButton("Dispatch", () => flow.dispatchPermit(), "danger")),
+    isIssued &&
+      createElement(
+        "div",
+        { class: "actions" },
+        // "Cancel permit" takes the position of "Request permit", so that a double click does not dispatch.
+        createButton("Cancel permit", () => flow.cancelPermit()),
+        createButton("Dispatch", () => flow.dispatchPermit(), "danger"),
+      ),
   ];
 }
 
 function createRefusalStage(flow) {
   const { decision, override } = flow;
-  const requestOverride = () => openDialog(`Override the refusal to ${decision.action} ${decision.device}`,
-    [JUSTIFICATION_FIELD], "Request override", (values) => flow.requestOverride(values.justification));
+  const requestOverride = () =>
+    openDialog(
+      `Override the refusal to ${decision.action} ${decision.device}`,
+      [JUSTIFICATION_FIELD],
+      "Request override",
+      (values) => flow.requestOverride(values.justification),
+    );
   return [
-    createElement("p", { class: "decision" }, createBadge(decision.outcome), createElement("small", {}, ` at version ${decision.networkVersion}`)),
+    createElement(
+      "p",
+      { class: "decision" },
+      createBadge(decision.outcome),
+      createElement("small", {}, ` at version ${decision.networkVersion}`),
+    ),
     createReasons(decision),
-    override && createElement("p", { class: "override" }, "Override ", createBadge(override.state),
-      override.approvedBy ? ` by ${override.approvedBy}` : " A second user must approve it."),
-    createElement("div", { class: "actions" },
+    override &&
+      createElement(
+        "p",
+        { class: "override" },
+        "Override ",
+        createBadge(override.state),
+        override.approvedBy ? ` by ${override.approvedBy}` : " A second user must approve it.",
+      ),
+    createElement(
+      "div",
+      { class: "actions" },
       override?.state === "APPROVED"
         ? createButton("Request with override", () => flow.requestPermit(), "primary")
         : createButton("Request again", () => flow.requestPermit()),
-      flow.isOverridable() && override?.state !== "REQUESTED" && createButton("Override…", requestOverride)),
+      flow.isOverridable() && override?.state !== "REQUESTED" && createButton("Override…", requestOverride),
+    ),
   ];
 }
 
@@ -59,5 +96,12 @@ export function createCommandView(flow) {
   if (flow.decision) {
     return createRefusalStage(flow);
   }
-  return [createPreview(flow), createElement("div", { class: "actions" }, createButton("Request permit", () => flow.requestPermit(), "primary"))];
+  return [
+    createPreview(flow),
+    createElement(
+      "div",
+      { class: "actions" },
+      createButton("Request permit", () => flow.requestPermit(), "primary"),
+    ),
+  ];
 }

@@ -38,11 +38,18 @@ export function createDiagram(geometry, onSelect) {
     item.element.addEventListener("click", () => selectItem(item));
     item.element.addEventListener("keydown", (event) => event.key === "Enter" && selectItem(item));
   }
-  const liveLayer = createSvgElement("g", {}, [...wireItems, ...symbolItems].map((item) => item.element));
-  const element = createSvgElement("svg", { class: "diagram", "data-station": geometry.station },
+  const liveLayer = createSvgElement(
+    "g",
+    {},
+    [...wireItems, ...symbolItems].map((item) => item.element),
+  );
+  const element = createSvgElement(
+    "svg",
+    { class: "diagram", "data-station": geometry.station },
     createSvgElement("g", { class: "halos" }, halos),
     liveLayer,
-    geometry.labels.map(({ text, x, y, style }) => createSvgElement("text", { x, y, "data-style": style }, text)));
+    geometry.labels.map(({ text, x, y, style }) => createSvgElement("text", { x, y, "data-style": style }, text)),
+  );
   const viewport = attachViewport(element, geometry);
 
   function showState(state) {
@@ -50,10 +57,16 @@ export function createDiagram(geometry, onSelect) {
       setColor(part, state.sections[part.dataset.section]);
     }
     for (const { equipment, element: part } of items) {
-      part.classList.toggle("tagged", state.tags.some((tag) => isTagOn(tag, equipment)));
+      part.classList.toggle(
+        "tagged",
+        state.tags.some((tag) => isTagOn(tag, equipment)),
+      );
       if (isPoint(equipment)) {
         part.dataset.reading = state.readings[equipment.id];
-        part.classList.toggle("reserved", state.permits.some((permit) => permit.device === equipment.id));
+        part.classList.toggle(
+          "reserved",
+          state.permits.some((permit) => permit.device === equipment.id),
+        );
         part.classList.toggle("out-of-service", state.sensorsOutOfService.includes(equipment.id));
       }
     }
@@ -64,7 +77,8 @@ export function createDiagram(geometry, onSelect) {
     const path = reasons.flatMap((reason) => reason.path);
     const unknownIds = reasons.flatMap((reason) => reason.unknownDevices.map((unknown) => unknown.device));
     const isSelected = ({ equipment }) => equipment.kind === selected?.kind && equipment.id === selected.id;
-    const isOnPath = ({ equipment }) => path.some((step) => step.id === equipment.id && step.type === getElementType(equipment));
+    const isOnPath = ({ equipment }) =>
+      path.some((step) => step.id === equipment.id && step.type === getElementType(equipment));
     for (const item of items) {
       item.element.classList.toggle("selected", isSelected(item));
       item.element.classList.toggle("on-path", isOnPath(item));
@@ -79,7 +93,9 @@ export function createDiagram(geometry, onSelect) {
   }
 
   function selectById(id) {
-    const item = items.findLast(({ equipment }) => equipment.id === id && isPoint(equipment)) ?? items.findLast(({ equipment }) => equipment.id === id);
+    const item =
+      items.findLast(({ equipment }) => equipment.id === id && isPoint(equipment)) ??
+      items.findLast(({ equipment }) => equipment.id === id);
     if (!item) {
       return;
     }

@@ -5,7 +5,9 @@ import { createElement } from "./dom.js";
 export const JUSTIFICATION_FIELD = { name: "justification", label: "Justification", required: true };
 
 function createField({ label, multiline, value, ...attributes }) {
-  const input = multiline ? createElement("textarea", { rows: 8, ...attributes }, value) : createElement("input", { autocomplete: "off", value, ...attributes });
+  const input = multiline
+    ? createElement("textarea", { rows: 8, ...attributes }, value)
+    : createElement("input", { autocomplete: "off", value, ...attributes });
   return createElement("label", { class: attributes.type }, createElement("span", {}, label), input);
 }
 
@@ -14,8 +16,14 @@ export function openDialog(title, fields, submitLabel, submit) {
   const message = createElement("p", { class: "error-text", role: "alert" });
   const submitButton = createElement("button", { class: "primary" }, submitLabel);
   const backButton = createElement("button", { type: "button", onclick: () => dialog.close() }, "Back");
-  const form = createElement("form", {}, createElement("h2", {}, title), fields.map(createField), message,
-    createElement("div", { class: "actions" }, backButton, submitButton));
+  const form = createElement(
+    "form",
+    {},
+    createElement("h2", {}, title),
+    fields.map(createField),
+    message,
+    createElement("div", { class: "actions" }, backButton, submitButton),
+  );
   const dialog = createElement("dialog", { onclose: () => dialog.remove() }, form);
   form.addEventListener("submit", async (event) => {
     event.preventDefault();

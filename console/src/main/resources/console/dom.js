@@ -29,11 +29,14 @@ export function setChildren(element, ...children) {
  */
 export function updateChildren(element, ...children) {
   const oldChildren = new Map([...element.children].map((child) => [child.outerHTML, child]));
-  const newChildren = children.flat(Infinity).filter(isPresent).map((child) => {
-    const kept = oldChildren.get(child.outerHTML);
-    oldChildren.delete(child.outerHTML);
-    return kept ?? child;
-  });
+  const newChildren = children
+    .flat(Infinity)
+    .filter(isPresent)
+    .map((child) => {
+      const kept = oldChildren.get(child.outerHTML);
+      oldChildren.delete(child.outerHTML);
+      return kept ?? child;
+    });
   for (const child of [...element.children].filter((oldChild) => !newChildren.includes(oldChild))) {
     child.remove();
   }

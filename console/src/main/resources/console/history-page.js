@@ -18,7 +18,10 @@ const COLUMNS = {
   User: (decision) => decision.user,
   ...COMMAND_COLUMNS,
   Outcome: (decision) => createBadge(decision.outcome),
-  Reasons: (decision) => [...decision.reasons.map((reason) => reason.message), ...decision.notes].map((text) => createElement("p", {}, text)),
+  Reasons: (decision) =>
+    [...decision.reasons.map((reason) => reason.message), ...decision.notes].map((text) =>
+      createElement("p", {}, text),
+    ),
 };
 
 export function createHistoryPage() {
@@ -36,8 +39,14 @@ export function createHistoryPage() {
   }
 
   function createFilter([name, label, type]) {
-    const onchange = ({ target: { value } }) => setParameter(name, value && type !== "text" ? new Date(value).toISOString() : value);
-    return createElement("label", {}, createElement("span", {}, label), createElement("input", { type, name, onchange }));
+    const onchange = ({ target: { value } }) =>
+      setParameter(name, value && type !== "text" ? new Date(value).toISOString() : value);
+    return createElement(
+      "label",
+      {},
+      createElement("span", {}, label),
+      createElement("input", { type, name, onchange }),
+    );
   }
 
   async function loadDecisions() {
@@ -48,10 +57,18 @@ export function createHistoryPage() {
   }
 
   const olderButton = createButton("Older", () => setParameter("cursor", nextCursor));
-  const refusedOnly = createElement("input", { type: "checkbox", onchange: () => setParameter("outcome", refusedOnly.checked && "REFUSED") });
-  const toolbar = createElement("div", { class: "filters" }, FILTERS.map(createFilter),
+  const refusedOnly = createElement("input", {
+    type: "checkbox",
+    onchange: () => setParameter("outcome", refusedOnly.checked && "REFUSED"),
+  });
+  const toolbar = createElement(
+    "div",
+    { class: "filters" },
+    FILTERS.map(createFilter),
     createElement("label", { class: "checkbox" }, createElement("span", {}, "Refused only"), refusedOnly),
-    createButton("Newest", () => setParameter("cursor", null)), olderButton);
+    createButton("Newest", () => setParameter("cursor", null)),
+    olderButton,
+  );
   const page = createTablePage("decision", [createLiveTable("Decisions", COLUMNS, loadDecisions)], toolbar);
   return page;
 }

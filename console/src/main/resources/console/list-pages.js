@@ -8,7 +8,10 @@ import { COMMAND_COLUMNS, createLiveTable, createTablePage } from "./live-table.
 import { createReasons } from "./reasons.js";
 import { getStationName } from "./station-names.js";
 
-const RELEASE_FIELDS = [{ name: "driveDisabled", label: "I attest that the device's drive is disabled", type: "checkbox", required: true }, JUSTIFICATION_FIELD];
+const RELEASE_FIELDS = [
+  { name: "driveDisabled", label: "I attest that the device's drive is disabled", type: "checkbox", required: true },
+  JUSTIFICATION_FIELD,
+];
 
 /** Returns a button that asks for confirmation, under a title that names `subject`, before it calls `submit`. */
 export function createConfirmedButton(label, subject, submit, fields = []) {
@@ -25,13 +28,17 @@ async function dispatchPermit(path) {
 function createPermitActions(permit, user) {
   const path = encodePath`/v1/permits/${permit.id}`;
   const subject = `${permit.action} ${permit.device}`;
-  const releasePermit = ({ justification }) => submitRequest("POST", `${path}/release`, { justification, driveDisabled: true });
-  return createElement("div", { class: "actions" },
+  const releasePermit = ({ justification }) =>
+    submitRequest("POST", `${path}/release`, { justification, driveDisabled: true });
+  return createElement(
+    "div",
+    { class: "actions" },
     permit.state === "ISSUED" && [
       permit.holder === user.name && createConfirmedButton("Dispatch", subject, () => dispatchPermit(path)),
       createConfirmedButton("Cancel permit", subject, () => submitRequest("DELETE", path)),
     ],
-    permit.state === "IN_DOUBT" && createConfirmedButton("Sign release", subject, releasePermit, RELEASE_FIELDS));
+    permit.state === "IN_DOUBT" && createConfirmedButton("Sign release", subject, releasePermit, RELEASE_FIELDS),
+  );
 }
 
 export function createPermitsPage({ user }) {
@@ -41,10 +48,14 @@ export function createPermitsPage({ user }) {
     ...COMMAND_COLUMNS,
     Holder: (permit) => permit.holder,
     "Expires in": (permit) => permit.state === "ISSUED" && createCountdown(permit.expiresAtLogTimeMs),
-    Detail: (permit) => [permit.detail, permit.attestations.map((attestation) => ` Release signed by ${attestation.user}.`)],
+    Detail: (permit) => [
+      permit.detail,
+      permit.attestations.map((attestation) => ` Release signed by ${attestation.user}.`),
+    ],
     "": (permit) => createPermitActions(permit, user),
   };
-  const loadPermits = async () => (await getResource("/v1/permits")).sort((first, second) => getPriority(second) - getPriority(first));
+  const loadPermits = async () =>
+    (await getResource("/v1/permits")).sort((first, second) => getPriority(second) - getPriority(first));
   return createTablePage("permit", [createLiveTable("Outstanding commands", columns, loadPermits)]);
 }
 
@@ -56,8 +67,12 @@ export function createOverridesPage({ user }) {
     "Requested by": (override) => override.requestedBy,
     Justification: (override) => override.justification,
     "Expires in": (override) => createCountdown(override.expiresAtLogTimeMs),
-    Approval: (override) => override.approvedBy ?? (override.requestedBy !== user.name &&
-      createConfirmedButton("Approve", `${override.action} ${override.device}`, () => submitRequest("POST", encodePath`/v1/overrides/${override.id}/approve`))),
+    Approval: (override) =>
+      override.approvedBy ??
+      (override.requestedBy !== user.name &&
+        createConfirmedButton("Approve", `${override.action} ${override.device}`, () =>
+          submitRequest("POST", encodePath`/v1/overrides/${override.id}/approve`),
+        )),
   };
   return createTablePage("override", [createLiveTable("Overrides", columns, () => getResource("/v1/overrides"))]);
 }
@@ -69,20 +84,30 @@ function getTagTarget(tag) {
 export function createTagActions(tag) {
   const path = encodePath`/v1/tags/${tag.id}`;
   const subject = `${formatConstant(tag.kind)} on ${getTagTarget(tag)}`;
-  return createElement("div", { class: "actions" },
+  return createElement(
+    "div",
+    { class: "actions" },
     createConfirmedButton("Join", subject, () => submitRequest("POST", `${path}/join`)),
-    createConfirmedButton("Remove", subject, () => submitRequest("DELETE", path)));
+    createConfirmedButton("Remove", subject, () => submitRequest("DELETE", path)),
+  );
 }
 
 export function createTagsPage() {
   const columns = {
     Kind: (tag) => createBadge(tag.kind),
     On: getTagTarget,
-    Stations: (tag) => createElement("div", { class: "links" }, tag.stations.map((station) => createStationLink(getStationName(station), station, getTagTarget(tag)))),
+    Stations: (tag) =>
+      createElement(
+        "div",
+        { class: "links" },
+        tag.stations.map((station) => createStationLink(getStationName(station), station, getTagTarget(tag))),
+      ),
     Owners: (tag) => tag.owners.join(", "),
     Note: (tag) => tag.note,
     Added: (tag) => new Date(tag.addedAtWallTimeMs).toLocaleString(),
     "": createTagActions,
   };
-  return createTablePage("tag", [createLiveTable("Safety tags and portable earths", columns, () => getResource("/v1/tags"))]);
+  return createTablePage("tag", [
+    createLiveTable("Safety tags and portable earths", columns, () => getResource("/v1/tags")),
+  ]);
 }

@@ -16,13 +16,32 @@ export const COMMAND_COLUMNS = {
 export function createLiveTable(title, columns, loadRows) {
   const count = createElement("small");
   const body = createElement("tbody");
-  const head = createElement("thead", {}, createElement("tr", {}, Object.keys(columns).map((heading) => createElement("th", {}, heading))));
-  const createRow = (row) => createElement("tr", { "data-key": row.id }, Object.values(columns).map((getCell) => createElement("td", {}, getCell(row))));
+  const head = createElement(
+    "thead",
+    {},
+    createElement(
+      "tr",
+      {},
+      Object.keys(columns).map((heading) => createElement("th", {}, heading)),
+    ),
+  );
+  const createRow = (row) =>
+    createElement(
+      "tr",
+      { "data-key": row.id },
+      Object.values(columns).map((getCell) => createElement("td", {}, getCell(row))),
+    );
   return {
-    element: createElement("section", {}, createElement("h2", {}, title, count), createElement("table", {}, head, body)),
+    element: createElement(
+      "section",
+      {},
+      createElement("h2", {}, title, count),
+      createElement("table", {}, head, body),
+    ),
     async reloadRows() {
       const rows = await loadRows();
-      count.textContent = rows.length > MAX_ROW_COUNT ? `first ${MAX_ROW_COUNT} of ${rows.length}` : rows.length || "none";
+      count.textContent =
+        rows.length > MAX_ROW_COUNT ? `first ${MAX_ROW_COUNT} of ${rows.length}` : rows.length || "none";
       updateChildren(body, rows.slice(0, MAX_ROW_COUNT).map(createRow));
     },
   };
@@ -48,6 +67,11 @@ export function createTablePage(types, tables, toolbar) {
     }
   }
 
-  const element = createElement("div", { class: "page" }, toolbar, tables.map((table) => table.element));
+  const element = createElement(
+    "div",
+    { class: "page" },
+    toolbar,
+    tables.map((table) => table.element),
+  );
   return { element, query: { types }, onEvent, invalidateRows };
 }

@@ -26,12 +26,21 @@ const PAGES = new Map([
 ]);
 
 function showSignIn(message) {
-  const input = createElement("input", { type: "password", name: "token", required: true, autocomplete: "off", pattern: "\\s*[!-~]+\\s*" });
-  const form = createElement("form", { class: "sign-in" },
+  const input = createElement("input", {
+    type: "password",
+    name: "token",
+    required: true,
+    autocomplete: "off",
+    pattern: "\\s*[!-~]+\\s*",
+  });
+  const form = createElement(
+    "form",
+    { class: "sign-in" },
     createElement("h1", {}, "Switching interlock"),
     createElement("label", {}, createElement("span", {}, "Access token, or a JWT from your identity provider"), input),
     createElement("p", { class: "error-text", role: "alert" }, message),
-    createElement("button", { class: "primary" }, "Sign in"));
+    createElement("button", { class: "primary" }, "Sign in"),
+  );
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     startSession(input.value.trim());
@@ -51,14 +60,25 @@ async function startSession(token) {
 }
 
 function createHeader(user) {
-  const links = [...PAGES].filter(([, page]) => page.title)
+  const links = [...PAGES]
+    .filter(([, page]) => page.title)
     .map(([name, page]) => ({ name, page, element: createElement("a", { href: `#${name}` }, page.title) }));
   const status = createElement("a", { class: "status", href: "#health" });
   return {
-    element: createElement("header", {},
+    element: createElement(
+      "header",
+      {},
       createElement("img", { src: "/console/icon.svg", alt: "Interlock", width: 28 }),
-      createElement("nav", {}, links.map((link) => link.element)),
-      createSearchBox(), status, createElement("strong", {}, user.name), createButton("Sign out", signOut)),
+      createElement(
+        "nav",
+        {},
+        links.map((link) => link.element),
+      ),
+      createSearchBox(),
+      status,
+      createElement("strong", {}, user.name),
+      createButton("Sign out", signOut),
+    ),
     selectPage(name) {
       for (const link of links) {
         link.element.classList.toggle("active", link.name === name);
@@ -78,7 +98,11 @@ function createHeader(user) {
 function showConsole(user) {
   const header = createHeader(user);
   const main = createElement("main");
-  const banner = createElement("div", { class: "stale-banner", role: "alert" }, "No current data. Colors and positions are unknown. Trying the other replicas…");
+  const banner = createElement(
+    "div",
+    { class: "stale-banner", role: "alert" },
+    "No current data. Colors and positions are unknown. Trying the other replicas…",
+  );
   setChildren(document.body, header.element, banner, main);
 
   function showPage() {

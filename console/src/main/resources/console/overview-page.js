@@ -28,7 +28,10 @@ function createTile(station) {
     isFresh && station.unsuppliedLoadCount > 0 && `${station.unsuppliedLoadCount} loads off`,
     station.hasEarth && "earth",
   ];
-  const content = [createElement("span", {}, station.name), createElement("small", {}, remarks.filter(Boolean).join(" · "))];
+  const content = [
+    createElement("span", {}, station.name),
+    createElement("small", {}, remarks.filter(Boolean).join(" · ")),
+  ];
   const tile = createStationLink(content, station.id);
   tile.className = "tile";
   tile.title = tile.firstChild.textContent;
@@ -55,8 +58,17 @@ export function createOverviewPage() {
     const sections = [...Map.groupBy(members, (member) => member.group)]
       .sort(([first], [second]) => getRank(first) - getRank(second))
       .map(([group, groupMembers]) => [
-        createElement("h2", {}, formatGroupTitle(group), createElement("small", {}, `${groupMembers.length} of ${entries.size} stations`)),
-        createElement("div", { class: "tiles" }, groupMembers.map((member) => member.tile)),
+        createElement(
+          "h2",
+          {},
+          formatGroupTitle(group),
+          createElement("small", {}, `${groupMembers.length} of ${entries.size} stations`),
+        ),
+        createElement(
+          "div",
+          { class: "tiles" },
+          groupMembers.map((member) => member.tile),
+        ),
       ]);
     setChildren(element, sections);
   }

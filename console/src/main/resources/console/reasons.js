@@ -11,12 +11,26 @@ function createUnknownItem({ device, station, cause }) {
 
 function createReason(reason) {
   const stations = [...new Set([...reason.unknownDevices, ...reason.path].map((element) => element.station))];
-  return createElement("div", { class: "reason", "data-code": reason.code },
+  return createElement(
+    "div",
+    { class: "reason", "data-code": reason.code },
     createElement("p", {}, reason.message),
-    createElement("small", {}, createBadge(reason.mode), ` ${formatConstant(reason.code)} · ${formatConstant(reason.certainty)}`),
-    reason.unknownDevices.length > 0 && createElement("ul", {}, reason.unknownDevices.slice(0, MAX_LINKS).map(createUnknownItem)),
-    stations.length > 0 && createElement("div", { class: "links" }, "Show in:",
-      stations.slice(0, MAX_LINKS).map((station) => createStationLink(getStationName(station), station))));
+    createElement(
+      "small",
+      {},
+      createBadge(reason.mode),
+      ` ${formatConstant(reason.code)} · ${formatConstant(reason.certainty)}`,
+    ),
+    reason.unknownDevices.length > 0 &&
+      createElement("ul", {}, reason.unknownDevices.slice(0, MAX_LINKS).map(createUnknownItem)),
+    stations.length > 0 &&
+      createElement(
+        "div",
+        { class: "links" },
+        "Show in:",
+        stations.slice(0, MAX_LINKS).map((station) => createStationLink(getStationName(station), station)),
+      ),
+  );
 }
 
 /** `verdict` is a decision, a what-if result, a plan or a schedule step. */

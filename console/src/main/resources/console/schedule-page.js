@@ -8,7 +8,13 @@ import { createBadge, createButton, createElement, setChildren, showError, updat
 import { COMMAND_COLUMNS, createLiveTable } from "./live-table.js";
 import { createReasons } from "./reasons.js";
 
-const PASTE_FIELD = { name: "text", label: "Rows from a spreadsheet, with the header", multiline: true, required: true, placeholder: "device,action,synchronize,note" };
+const PASTE_FIELD = {
+  name: "text",
+  label: "Rows from a spreadsheet, with the header",
+  multiline: true,
+  required: true,
+  placeholder: "device,action,synchronize,note",
+};
 
 // The schedule outlives the page, so that the operator can look at a station between steps.
 let study = null;
@@ -16,15 +22,18 @@ let flow = null;
 
 const summary = createElement("div");
 const stepPanel = createElement("aside");
-const stepTable = createLiveTable("Steps",
+const stepTable = createLiveTable(
+  "Steps",
   {
     Step: (row) => row.number,
     ...COMMAND_COLUMNS,
     Note: (row) => [row.synchronize && "Synchronize. ", row.note],
     Study: (row) => [createBadge(row.outcome), createReasons(row)],
-    Progress: (row) => row.number <= study.completedCount + 1 && createBadge(row.number > study.completedCount ? "NEXT" : "COMPLETED"),
+    Progress: (row) =>
+      row.number <= study.completedCount + 1 && createBadge(row.number > study.completedCount ? "NEXT" : "COMPLETED"),
   },
-  () => study?.report?.steps.map((result) => ({ ...result, ...result.step })) ?? []);
+  () => study?.report?.steps.map((result) => ({ ...result, ...result.step })) ?? [],
+);
 
 export async function openPlan(title, plan) {
   const report = plan.steps.length > 0 ? await postQuery("/v1/schedules", { steps: plan.steps }) : null;
@@ -39,20 +48,28 @@ async function checkSchedule(title, content) {
 function setStudy(newStudy) {
   study = { ...newStudy, completedCount: 0 };
   const { title, plan, report } = study;
-  setChildren(summary,
+  setChildren(
+    summary,
     createElement("h1", {}, title),
     report
-      ? createElement("p", { class: "study" }, createBadge(report.safe ? "SAFE" : "UNSAFE"),
+      ? createElement(
+          "p",
+          { class: "study" },
+          createBadge(report.safe ? "SAFE" : "UNSAFE"),
           !report.safe && ` from step ${report.firstUnsafeStep}; later steps were not studied`,
-          createElement("small", {}, ` at version ${report.networkVersion}`))
+          createElement("small", {}, ` at version ${report.networkVersion}`),
+        )
       : createElement("p", { class: "note" }, plan.obstacle ?? "The goal is already reached."),
-    plan && createReasons(plan));
+    plan && createReasons(plan),
+  );
   startNextStep();
 }
 
 function startNextStep() {
   const step = study.report?.safe && study.report.steps[study.completedCount]?.step;
-  flow = step ? new CommandFlow({ device: step.device, action: step.action, synchronize: step.synchronize }, renderStep) : null;
+  flow = step
+    ? new CommandFlow({ device: step.device, action: step.action, synchronize: step.synchronize }, renderStep)
+    : null;
   setChildren(stepPanel);
   stepTable.reloadRows();
   renderStep();
@@ -64,11 +81,21 @@ function renderStep() {
     startNextStep();
   } else if (flow) {
     const hasEnded = ["EXPIRED", "CANCELLED", "VOIDED", "FAILED", "RELEASED"].includes(flow.permit?.state);
-    updateChildren(stepPanel,
+    updateChildren(
+      stepPanel,
       createElement("h2", {}, `Step ${study.completedCount + 1}: ${flow.command.action} ${flow.command.device}`),
-      createCommandView(flow), hasEnded && createButton("Repeat the step", startNextStep));
+      createCommandView(flow),
+      hasEnded && createButton("Repeat the step", startNextStep),
+    );
   } else {
-    setChildren(stepPanel, createElement("p", { class: "muted" }, study?.report?.safe ? "All steps are completed." : "A schedule can be run once its study is safe."));
+    setChildren(
+      stepPanel,
+      createElement(
+        "p",
+        { class: "muted" },
+        study?.report?.safe ? "All steps are completed." : "A schedule can be run once its study is safe.",
+      ),
+    );
   }
 }
 
@@ -79,13 +106,25 @@ export function createSchedulePage() {
     await checkSchedule(file.name, file).catch(showError);
     fileInput.value = "";
   });
-  const toolbar = createElement("div", { class: "toolbar" }, fileInput,
+  const toolbar = createElement(
+    "div",
+    { class: "toolbar" },
+    fileInput,
     createButton("Open a CSV or JSON file…", () => fileInput.click()),
-    createButton("Paste rows…", () => openDialog("Check a schedule", [PASTE_FIELD], "Check", ({ text }) => checkSchedule("Pasted schedule", text))),
-    createElement("small", {}, "For a plan, select a line, transformer or busbar in a station."));
+    createButton("Paste rows…", () =>
+      openDialog("Check a schedule", [PASTE_FIELD], "Check", ({ text }) => checkSchedule("Pasted schedule", text)),
+    ),
+    createElement("small", {}, "For a plan, select a line, transformer or busbar in a station."),
+  );
   renderStep();
   return {
-    element: createElement("div", { class: "split-page" }, toolbar, createElement("div", { class: "page" }, summary, stepTable.element), stepPanel),
+    element: createElement(
+      "div",
+      { class: "split-page" },
+      toolbar,
+      createElement("div", { class: "page" }, summary, stepTable.element),
+      stepPanel,
+    ),
     query: { types: "heartbeat" },
     onEvent: () => flow?.refreshState(),
   };

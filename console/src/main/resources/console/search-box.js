@@ -12,7 +12,11 @@ function createHitLink(hit) {
 }
 
 export function createSearchBox() {
-  const input = createElement("input", { type: "search", placeholder: "Search stations, lines, devices", "aria-label": "Search" });
+  const input = createElement("input", {
+    type: "search",
+    placeholder: "Search stations, lines, devices",
+    "aria-label": "Search",
+  });
   const results = createElement("div", { class: "search-results" });
   let timer;
 

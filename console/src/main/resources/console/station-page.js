@@ -10,9 +10,14 @@ const MIN_ZOOM_TARGET_WIDTH = 300;
 const MAX_ZOOM_TARGETS = 7;
 
 function createLegend() {
-  return createElement("div", { class: "legend" },
-    ["ENERGIZED", "EARTHED", "DEAD", "UNDEFINED"].map((color) => createElement("span", { "data-color": color }, formatConstant(color))),
-    createElement("span", { "data-certainty": "POSSIBLE" }, "possible"));
+  return createElement(
+    "div",
+    { class: "legend" },
+    ["ENERGIZED", "EARTHED", "DEAD", "UNDEFINED"].map((color) =>
+      createElement("span", { "data-color": color }, formatConstant(color)),
+    ),
+    createElement("span", { "data-certainty": "POSSIBLE" }, "possible"),
+  );
 }
 
 export function createStationPage({ parameters }) {
@@ -26,11 +31,22 @@ export function createStationPage({ parameters }) {
   let state = null;
   let isLoading = false;
 
-  const toolbar = createElement("div", { class: "toolbar" }, title, createLegend(),
+  const toolbar = createElement(
+    "div",
+    { class: "toolbar" },
+    title,
+    createLegend(),
     createButton("−", () => diagram?.zoomBy(1 / ZOOM_STEP)),
     createButton("+", () => diagram?.zoomBy(ZOOM_STEP)),
-    zoomTargets);
-  const element = createElement("div", { class: "split-page" }, toolbar, canvas, attachPanel((highlight) => diagram?.showSelection(highlight)));
+    zoomTargets,
+  );
+  const element = createElement(
+    "div",
+    { class: "split-page" },
+    toolbar,
+    canvas,
+    attachPanel((highlight) => diagram?.showSelection(highlight)),
+  );
 
   async function loadDiagram() {
     isLoading = true;
@@ -38,8 +54,14 @@ export function createStationPage({ parameters }) {
     try {
       geometry = await getResource(encodePath`/v1/stations/${station}/diagram`);
       diagram = createDiagram(geometry, selectEquipment);
-      const areas = [{ ...geometry, name: "All" }, ...geometry.switchyards.filter(({ width }) => width >= MIN_ZOOM_TARGET_WIDTH)];
-      setChildren(zoomTargets, areas.slice(0, MAX_ZOOM_TARGETS).map((area) => createButton(area.name, () => diagram.fitArea(area))));
+      const areas = [
+        { ...geometry, name: "All" },
+        ...geometry.switchyards.filter(({ width }) => width >= MIN_ZOOM_TARGET_WIDTH),
+      ];
+      setChildren(
+        zoomTargets,
+        areas.slice(0, MAX_ZOOM_TARGETS).map((area) => createButton(area.name, () => diagram.fitArea(area))),
+      );
       renderState();
     } catch (error) {
       setChildren(canvas, createElement("p", { class: "error-text page" }, error.message));
@@ -57,8 +79,12 @@ export function createStationPage({ parameters }) {
     if (!diagram.element.isConnected) {
       setChildren(canvas, diagram.element);
     }
-    updateChildren(title, createElement("h1", {}, geometry.name), createBadge(state.link.status),
-      state.tags.length > 0 && createElement("a", { href: "#tags" }, `Tags: ${state.tags.length}`));
+    updateChildren(
+      title,
+      createElement("h1", {}, geometry.name),
+      createBadge(state.link.status),
+      state.tags.length > 0 && createElement("a", { href: "#tags" }, `Tags: ${state.tags.length}`),
+    );
     updatePanel(state);
     if (pendingSelection) {
       diagram.selectById(pendingSelection);

@@ -44,7 +44,12 @@ export function subscribeToEvents(query, onEvent, onFreshness) {
 
 function openConnection() {
   connection?.controller.abort();
-  const opened = { baseUrl: getBaseUrl(), controller: new AbortController(), requestTime: readClocks(), hasEnded: false };
+  const opened = {
+    baseUrl: getBaseUrl(),
+    controller: new AbortController(),
+    requestTime: readClocks(),
+    hasEnded: false,
+  };
   connection = opened;
   const markEnded = () => {
     opened.hasEnded = true;
@@ -98,7 +103,9 @@ function checkFreshness() {
     subscriber.onFreshness(getElapsedMs(subscriber.startTime) <= MAX_STATE_AGE_MS ? "connecting" : "stale");
   }
   const connectionAgeMs = getElapsedMs(connection.requestTime);
-  if (connection.hasEnded ? connectionAgeMs > MIN_RECONNECT_INTERVAL_MS : !isCurrent && connectionAgeMs > MAX_STATE_AGE_MS) {
+  if (
+    connection.hasEnded ? connectionAgeMs > MIN_RECONNECT_INTERVAL_MS : !isCurrent && connectionAgeMs > MAX_STATE_AGE_MS
+  ) {
     switchReplica(connection.baseUrl);
     openConnection();
   }

@@ -22,7 +22,12 @@ export function attachViewport(svg, initialArea) {
 
   function zoomBy(factor, center = { x: view.x + view.width / 2, y: view.y + view.height / 2 }) {
     const scale = Math.max(1 / factor, MIN_VIEW_WIDTH / view.width);
-    setView(center.x + (view.x - center.x) * scale, center.y + (view.y - center.y) * scale, view.width * scale, view.height * scale);
+    setView(
+      center.x + (view.x - center.x) * scale,
+      center.y + (view.y - center.y) * scale,
+      view.width * scale,
+      view.height * scale,
+    );
   }
 
   svg.addEventListener("wheel", (event) => {

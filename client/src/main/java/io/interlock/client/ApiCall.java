@@ -5,8 +5,6 @@ import io.vertx.core.http.HttpMethod;
 
 /** One HTTP request, independent of the replica that receives it. */
 record ApiCall(HttpMethod method, String uri, String token, String contentType, Buffer body, RetryPolicy retryPolicy) {
-    private static final long LONG_RUNNING_TIMEOUT_MS = 300_000;
-
     /** When a request may be sent again. */
     enum RetryPolicy {
         /** Idempotent and fast: also sent to another replica after the retry delay. */
@@ -15,12 +13,5 @@ record ApiCall(HttpMethod method, String uri, String token, String contentType, 
         AFTER_FAILURE,
         /** Not idempotent: sent again only if no connection was established. */
         IF_UNSENT
-    }
-
-    /** Returns the time to wait for the response to one attempt. */
-    long getResponseTimeoutMs(ClientSettings settings) {
-        return retryPolicy != RetryPolicy.HEDGED
-                ? Math.max(LONG_RUNNING_TIMEOUT_MS, settings.timeoutMs())
-                : settings.timeoutMs();
     }
 }

@@ -37,6 +37,10 @@ public record ClientSettings(List<String> urls, @Nullable Path caCertificate, lo
         return of(cluster.getReplicaUrls(), caCertificate == null ? null : Path.of(caCertificate));
     }
 
+    public ClientSettings withRetryDelayMs(long newRetryDelayMs) {
+        return new ClientSettings(urls, caCertificate, newRetryDelayMs, timeoutMs);
+    }
+
     public ClientSettings withTimeoutMs(long newTimeoutMs) {
         return new ClientSettings(urls, caCertificate, retryDelayMs, newTimeoutMs);
     }

@@ -6,19 +6,23 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.RequestOptions;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One replica and what its responses say about its health. Confined to the client's event loop. */
 final class Endpoint {
     private static final long CONNECT_TIMEOUT_MS = 3000;
-    private static final long PROBE_TIMEOUT_MS = 3000;
+    private static final int MAX_SILENT_CHECKS = 6;
 
     private final HttpClient httpClient;
     private final URI url;
+    private @Nullable HttpConnection connection;
+    private int silentCheckCount;
     private boolean isLeader;
     private boolean isHealthy = true;
     private boolean isProbePending;
@@ -41,36 +45,49 @@ final class Endpoint {
         }
     }
 
-    Future<HttpClientRequest> openRequest(ApiCall call, long responseTimeoutMs) {
-        return httpClient.request(createOptions(call.uri(), responseTimeoutMs)
+    /** The request has no timeout of its own: resetting streams in bulk makes a server close the connection. */
+    Future<HttpClientRequest> openRequest(ApiCall call) {
+        return openStream(createOptions(call.uri())
                 .setMethod(call.method())
                 .putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + call.token())
                 .putHeader(HttpHeaders.CONTENT_TYPE, call.contentType()));
     }
 
-    /** Requests the readiness endpoint. This also keeps a connection open, so that a failover needs no handshake. */
-    void sendProbe() {
-        if (isProbePending) {
-            return;
+    /**
+     * Requests the readiness endpoint, which also keeps a connection open for a failover. Closes a silent connection,
+     * because after a partition TCP's retransmission backoff would stall it for many seconds.
+     */
+    void checkHealth() {
+        if (!isProbePending) {
+            isProbePending = true;
+            openStream(createOptions("/health/ready"))
+                    .compose(HttpClientRequest::send)
+                    .onComplete(result -> {
+                        isProbePending = false;
+                        if (result.succeeded()) {
+                            recordResponse(result.result());
+                        } else {
+                            recordFailure();
+                        }
+                    });
+        } else if (connection != null && ++silentCheckCount >= MAX_SILENT_CHECKS) {
+            connection.close();
+            connection = null;
+            silentCheckCount = 0;
         }
-        isProbePending = true;
-        httpClient
-                .request(createOptions("/health/ready", PROBE_TIMEOUT_MS))
-                // After a partition, TCP's retransmission backoff would stall the old connection for many seconds.
-                .compose(request ->
-                        request.send().onFailure(error -> request.connection().close()))
-                .onComplete(result -> {
-                    isProbePending = false;
-                    if (result.succeeded()) {
-                        recordResponse(result.result());
-                    } else {
-                        recordFailure();
-                    }
-                });
+    }
+
+    private Future<HttpClientRequest> openStream(RequestOptions options) {
+        return httpClient.request(options).map(request -> {
+            connection = request.connection();
+            // The response's future fails with the same error. Without a handler, Vert.x would also log it.
+            return request.exceptionHandler(error -> {});
+        });
     }
 
     void recordResponse(HttpClientResponse response) {
         lastResponseNs = System.nanoTime();
+        silentCheckCount = 0;
         isHealthy = response.statusCode() != ApiException.UNAVAILABLE;
         isLeader = "LEADER".equals(response.getHeader(ApiHeaders.ROLE));
     }
@@ -95,7 +112,7 @@ final class Endpoint {
         return new ApiException(ApiException.UNAVAILABLE, url + ": " + cause.getMessage());
     }
 
-    private RequestOptions createOptions(String uri, long responseTimeoutMs) {
+    private RequestOptions createOptions(String uri) {
         boolean isHttps = url.getScheme().equals("https");
         int defaultPort = isHttps ? 443 : 80;
         return new RequestOptions()
@@ -103,7 +120,6 @@ final class Endpoint {
                 .setHost(url.getHost())
                 .setPort(url.getPort() < 0 ? defaultPort : url.getPort())
                 .setURI(uri)
-                .setConnectTimeout(CONNECT_TIMEOUT_MS)
-                .setIdleTimeout(responseTimeoutMs);
+                .setConnectTimeout(CONNECT_TIMEOUT_MS);
     }
 }

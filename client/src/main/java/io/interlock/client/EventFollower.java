@@ -3,6 +3,7 @@ package io.interlock.client;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -19,22 +20,21 @@ final class EventFollower {
     private static final int MAX_CONSECUTIVE_FAILURES = 25;
 
     private final Caller caller;
-    private final String types;
+    private final Map<String, String> query;
     private final Predicate<ServerEvent> listener;
     private final CompletableFuture<Void> done = new CompletableFuture<>();
     private final AtomicInteger failureCount = new AtomicInteger();
     private volatile @Nullable String lastEventId;
 
-    private EventFollower(Caller caller, String types, Predicate<ServerEvent> listener) {
+    private EventFollower(Caller caller, Map<String, String> query, Predicate<ServerEvent> listener) {
         this.caller = caller;
-        this.types = types;
+        this.query = query;
         this.listener = listener;
     }
 
     static CompletableFuture<Void> followEvents(
-            Caller caller, String types, @Nullable Long afterVersion, Predicate<ServerEvent> listener) {
-        EventFollower follower = new EventFollower(caller, types, listener);
-        follower.lastEventId = afterVersion == null ? null : afterVersion.toString();
+            Caller caller, Map<String, String> query, Predicate<ServerEvent> listener) {
+        EventFollower follower = new EventFollower(caller, query, listener);
         follower.openStream();
         return follower.done;
     }
@@ -42,8 +42,10 @@ final class EventFollower {
     @SuppressWarnings("FutureReturnValueIgnored") // Every failure either reconnects or fails the future "done".
     private void openStream() {
         String after = lastEventId;
-        Map<String, String> parameters =
-                after == null ? Map.of("types", types) : Map.of("types", types, "after", after);
+        Map<String, String> parameters = new TreeMap<>(query);
+        if (after != null) {
+            parameters.put("after", after);
+        }
         caller.downloadTo("/v1/events" + Caller.encodeQuery(parameters), new EventParser(this::deliverEvents))
                 .whenComplete((ignored, error) -> {
                     if (done.isDone()) {

@@ -54,8 +54,7 @@ public final class InterlockClient implements AutoCloseable {
         HttpClient httpClient =
                 vertx.createHttpClient(options, new PoolOptions().setMaxWaitQueueSize(MAX_PENDING_CALLS));
         endpoints = urls.stream().map(url -> new Endpoint(httpClient, url)).toList();
-        context.runOnContext(
-                ignored -> vertx.setPeriodic(0, PROBE_INTERVAL_MS, id -> endpoints.forEach(Endpoint::sendProbe)));
+        context.runOnContext(ignored -> vertx.setPeriodic(0, PROBE_INTERVAL_MS, id -> checkHealth()));
     }
 
     /** Returns at once; connections are opened in the background. */
@@ -74,9 +73,14 @@ public final class InterlockClient implements AutoCloseable {
 
     /** Fails all pending calls and closes the connections. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        if (isClosed) {
+            return;
+        }
         isClosed = true;
-        pendingCalls.forEach(pending -> pending.getResult().completeExceptionally(createClosedError()));
+        // After this task, nothing on the event loop uses the HTTP client.
+        CompletableFuture.runAsync(this::failPendingCalls, task -> context.runOnContext(ignored -> task.run()))
+                .join();
         vertx.close().toCompletionStage().toCompletableFuture().join();
     }
 
@@ -94,6 +98,17 @@ public final class InterlockClient implements AutoCloseable {
             context.runOnContext(ignored -> pending.startCall());
         }
         return result.whenComplete((value, error) -> pendingCalls.remove(pending));
+    }
+
+    private void checkHealth() {
+        budget.recordElapsedTime(PROBE_INTERVAL_MS);
+        if (!isClosed) {
+            endpoints.forEach(Endpoint::checkHealth);
+        }
+    }
+
+    private void failPendingCalls() {
+        pendingCalls.forEach(pending -> pending.getResult().completeExceptionally(createClosedError()));
     }
 
     private static ApiException createClosedError() {

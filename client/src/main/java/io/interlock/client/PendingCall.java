@@ -59,22 +59,23 @@ final class PendingCall<T> {
     }
 
     void startCall() {
+        if (result.isDone()) {
+            return;
+        }
         budget.recordRequest();
         scheduleTimer();
-        startAttempt(Integer.MAX_VALUE);
+        sendRequest(selectEndpoint());
     }
 
-    /** Sends to the best idle replica among those with fewer than {@code attemptLimit} attempts, if there is one. */
-    private void startAttempt(int attemptLimit) {
+    /** Returns the index of the best replica without an attempt in flight, or -1. */
+    private int selectEndpoint() {
         int best = -1;
         for (int index = 0; index < endpoints.size(); index++) {
-            if (!isInFlight[index] && attemptCounts[index] < attemptLimit && (best < 0 || isBetter(index, best))) {
+            if (!isInFlight[index] && (best < 0 || isBetter(index, best))) {
                 best = index;
             }
         }
-        if (best >= 0) {
-            sendRequest(best);
-        }
+        return best;
     }
 
     private boolean isBetter(int index, int otherIndex) {
@@ -88,7 +89,7 @@ final class PendingCall<T> {
         attemptCounts[index]++;
         isInFlight[index] = true;
         inFlightCount++;
-        Future<HttpClientRequest> connected = endpoint.openRequest(call, call.getResponseTimeoutMs(settings));
+        Future<HttpClientRequest> connected = endpoint.openRequest(call);
         connected
                 .compose(request -> request.send(call.body()).compose(response -> readResponse(endpoint, response)))
                 .onComplete(outcome -> {
@@ -127,7 +128,10 @@ final class PendingCall<T> {
             failCall();
         } else if (lastError.getStatus() != ApiException.OVERLOADED) {
             // Only untried replicas are tried at once. The timer paces all further attempts.
-            startAttempt(1);
+            int next = selectEndpoint();
+            if (attemptCounts[next] == 0 && (!wasSent || budget.tryAcquireRetry())) {
+                sendRequest(next);
+            }
         }
     }
 
@@ -148,30 +152,25 @@ final class PendingCall<T> {
             scheduleTimer();
         } else if (getElapsedMs() >= settings.timeoutMs()) {
             failCall();
-        } else if (!updateHealthAndDetectOverload() || budget.tryAcquireRetry()) {
-            scheduleTimer();
-            startAttempt(Integer.MAX_VALUE);
-        } else if (inFlightCount > 0) {
-            scheduleTimer();
         } else {
-            failCall();
+            scheduleTimer();
+            retryCall();
         }
     }
 
-    /** A replica that answers other requests is overloaded. One that answers none has failed, and is ranked last. */
-    private boolean updateHealthAndDetectOverload() {
-        boolean isOverloaded = lastError.getStatus() == ApiException.OVERLOADED;
+    private void retryCall() {
         for (int index = 0; index < endpoints.size(); index++) {
-            if (!isInFlight[index]) {
-                continue;
-            }
-            if (endpoints.get(index).hasRespondedWithin(settings.retryDelayMs())) {
-                isOverloaded = true;
-            } else {
+            // A replica that answers other requests is only slow. One that answers none gets no new requests.
+            if (isInFlight[index] && !endpoints.get(index).hasRespondedWithin(settings.retryDelayMs())) {
                 endpoints.get(index).recordFailure();
             }
         }
-        return isOverloaded;
+        int next = selectEndpoint();
+        if (next >= 0 && budget.tryAcquireRetry()) {
+            sendRequest(next);
+        } else if (inFlightCount == 0 && lastError.getStatus() == ApiException.OVERLOADED) {
+            failCall();
+        }
     }
 
     private void failCall() {

@@ -1,25 +1,35 @@
 package io.interlock.client;
 
 /**
- * Limits the retries that add load to a cluster that is slow but responding: one for each ten requests, after a burst.
+ * A token bucket that limits retries to a tenth of the requests, plus a fixed rate that covers a lightly loaded client.
  * Without it, latency above the retry delay would multiply the load by the replica count. Not thread-safe.
  */
 final class RetryBudget {
-    private static final int REQUESTS_PER_RETRY = 10;
-    private static final int MAX_BURST_RETRIES = 50;
-    private static final int MAX_CREDITS = MAX_BURST_RETRIES * REQUESTS_PER_RETRY;
+    private static final double RETRIES_PER_REQUEST = 0.1;
+    private static final double RETRIES_PER_SECOND = 200;
 
-    private int credits = MAX_CREDITS;
+    /** Covers the requests that are in flight to a failed leader at 10,000 requests per second. */
+    private static final double MAX_BURST_RETRIES = 1000;
+
+    private double tokens = MAX_BURST_RETRIES;
 
     void recordRequest() {
-        credits = Math.min(MAX_CREDITS, credits + 1);
+        addTokens(RETRIES_PER_REQUEST);
+    }
+
+    void recordElapsedTime(long elapsedMs) {
+        addTokens(RETRIES_PER_SECOND * elapsedMs / 1000);
     }
 
     boolean tryAcquireRetry() {
-        if (credits < REQUESTS_PER_RETRY) {
+        if (tokens < 1) {
             return false;
         }
-        credits -= REQUESTS_PER_RETRY;
+        tokens--;
         return true;
+    }
+
+    private void addTokens(double count) {
+        tokens = Math.min(MAX_BURST_RETRIES, tokens + count);
     }
 }

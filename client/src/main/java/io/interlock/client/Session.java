@@ -31,17 +31,16 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The operating API for one user. Commands and dispatches take the caller's {@code requestId}, so that the caller can
  * settle an unknown outcome; the other methods generate one.
  */
 public final class Session {
-    private static final Executor POLL_EXECUTOR = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+    private static final long MIN_POLL_DELAY_MS = 2;
+    private static final long MAX_POLL_DELAY_MS = 200;
 
     private final Caller caller;
 
@@ -91,10 +90,16 @@ public final class Session {
 
     /** Polls a dispatched permit until it is COMPLETED, FAILED or IN_DOUBT. */
     public CompletableFuture<Permit> awaitFieldResult(String permitId) {
-        return getPermit(permitId)
+        return pollPermit(permitId, MIN_POLL_DELAY_MS);
+    }
+
+    private CompletableFuture<Permit> pollPermit(String permitId, long delayMs) {
+        return CompletableFuture.supplyAsync(
+                        () -> permitId,
+                        CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run))
+                .thenCompose(this::getPermit)
                 .thenCompose(permit -> permit.state() == PermitState.DISPATCHED
-                        ? CompletableFuture.supplyAsync(() -> permitId, POLL_EXECUTOR)
-                                .thenCompose(this::awaitFieldResult)
+                        ? pollPermit(permitId, Math.min(2 * delayMs, MAX_POLL_DELAY_MS))
                         : CompletableFuture.completedFuture(permit));
     }
 
@@ -133,12 +138,10 @@ public final class Session {
     /**
      * Passes events to {@code listener}, on a worker thread, until it returns false. Resumes on another replica.
      *
-     * @param types comma-separated event types
-     * @param afterVersion the network version after which to start, or null for now
+     * @param query the query parameters of {@code GET /v1/events}
      */
-    public CompletableFuture<Void> followEvents(
-            String types, @Nullable Long afterVersion, Predicate<ServerEvent> listener) {
-        return EventFollower.followEvents(caller, types, afterVersion, listener);
+    public CompletableFuture<Void> followEvents(Map<String, String> query, Predicate<ServerEvent> listener) {
+        return EventFollower.followEvents(caller, query, listener);
     }
 
     public CompletableFuture<Tag> addTag(Request.AddTag request) {

@@ -20,6 +20,9 @@ final class ConnectionOptions {
     private static final String TOKEN_VARIABLE = "INTERLOCK_TOKEN";
     private static final int MAX_TOKEN_BYTES = 16 << 10;
 
+    /** A new JVM needs longer than the default delay to open its first connection. */
+    private static final long RETRY_DELAY_MS = 1000;
+
     @Option(
             names = "--cluster",
             paramLabel = "PATH",
@@ -63,16 +66,19 @@ final class ConnectionOptions {
     private long timeoutMs = ClientSettings.DEFAULT_TIMEOUT_MS;
 
     ClientSettings getSettings() {
+        return locateCluster().withTimeoutMs(timeoutMs).withRetryDelayMs(RETRY_DELAY_MS);
+    }
+
+    private ClientSettings locateCluster() {
         ClusterFile cluster = readClusterFile();
         if (cluster != null) {
-            return ClientSettings.of(cluster).withTimeoutMs(timeoutMs);
+            return ClientSettings.of(cluster);
         }
         String urlList = urls == null ? System.getenv("INTERLOCK_URL") : urls;
         if (urlList == null) {
             throw new InvalidInputException("no cluster is selected; pass --cluster DIRECTORY or --url URL");
         }
-        return ClientSettings.of(List.of(urlList.split(",")), getPath(caCertificate, "INTERLOCK_CA_CERTIFICATE"))
-                .withTimeoutMs(timeoutMs);
+        return ClientSettings.of(List.of(urlList.split(",")), getPath(caCertificate, "INTERLOCK_CA_CERTIFICATE"));
     }
 
     String getToken() {

@@ -2,6 +2,7 @@ package io.interlock.cli.client;
 
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,8 +32,11 @@ public final class EventsCommand extends ClientCommand {
 
     @Override
     public Integer call() {
+        Map<String, String> query = afterVersion == null
+                ? Map.of("types", types)
+                : Map.of("types", types, "after", afterVersion.toString());
         return runWithSession(session -> {
-            session.followEvents(types, afterVersion, event -> {
+            session.followEvents(query, event -> {
                         printResult(event, ignored -> Stream.of(event.type() + " " + event.data()), true);
                         return --remainingCount > 0;
                     })

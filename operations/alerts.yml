@@ -1,0 +1,70 @@
+# Prometheus alert rules. They expect the replicas of one cluster to be scraped as the job "interlock".
+groups:
+  - name: interlock
+    rules:
+      - alert: InterlockNoQuorum
+        expr: absent(interlock_replica_ready == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No replica is ready, so no command is decided.
+      - alert: InterlockReplicaNotReady
+        expr: up{job="interlock"} == 0 or interlock_replica_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or catching up. Restart no other replica."
+      - alert: InterlockVerificationMismatch
+        expr: interlock_verification_mismatches_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} checked a logged decision again and got another result."
+      - alert: InterlockInternalErrors
+        expr: >-
+          increase(interlock_sequencer_errors_total[10m]) > 0
+          or increase(interlock_http_request_duration_seconds_count{status="500"}[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} had an unexpected exception. See its log."
+      - alert: InterlockSlowDecisions
+        expr: >-
+          sum(increase(interlock_http_request_duration_seconds_count{route=~"/v1/commands|.*/dispatch"}[5m]))
+          - sum(increase(interlock_http_request_duration_seconds_bucket{route=~"/v1/commands|.*/dispatch", le="0.25"}[5m]))
+          > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: A decision took more than 250 ms.
+      - alert: InterlockSheddingLoad
+        expr: increase(interlock_shed_requests_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answered requests with status 429."
+      - alert: InterlockStationsNotFresh
+        expr: interlock_stations - interlock_stations_fresh > 0 and interlock_replica_leader == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The readings of {{ $value }} stations are unknown."
+      - alert: InterlockCommandInDoubt
+        expr: max(interlock_permits_in_doubt) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A dispatched command has no result, and blocks related commands.
+      - alert: InterlockReplicationLag
+        expr: interlock_replication_lag_seconds > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The state of {{ $labels.instance }} is {{ $value }} s old."
+      - alert: InterlockFrequentElections
+        expr: max(increase(interlock_leader_changes_total[30m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: The leader changes often. Check the network, the disks and leaderTimeoutMs.
+      - alert: InterlockDiskAlmostFull
+        expr: disk_free_bytes{job="interlock"} / disk_total_bytes{job="interlock"} < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 10% free disk space. A full disk stops the replica."

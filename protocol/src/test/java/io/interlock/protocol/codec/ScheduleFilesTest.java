@@ -1,0 +1,59 @@
+package io.interlock.protocol.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.core.model.Action;
+import io.interlock.core.schedule.Plan;
+import io.interlock.core.schedule.Schedule;
+import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.core.testing.MutationFuzzer;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import org.junit.jupiter.api.Test;
+
+class ScheduleFilesTest {
+    private static final String SPREADSHEET =
+            "\uFEFFOutage of L1;;;\r\n\r\nStep;Action;DEVICE;Synchronise\r\n1; Open ;A.Q0;\r\n;;;\r\n2;close;B.Q0;Yes\r\n";
+    private static final Schedule EXPECTED = new Schedule(List.of(
+            new ScheduleStep("A.Q0", Action.OPEN, false, null), new ScheduleStep("B.Q0", Action.CLOSE, true, null)));
+
+    @Test
+    void readsSpreadsheetsSchedulesAndPlans() {
+        assertThat(parseText(SPREADSHEET)).isEqualTo(EXPECTED);
+        assertThat(parseText(Json.format(EXPECTED))).isEqualTo(EXPECTED);
+        assertThat(parseText(Json.format(new Plan(1, true, EXPECTED.steps(), null, List.of(), List.of()))))
+                .isEqualTo(EXPECTED);
+    }
+
+    @Test
+    void namesTheLineAndValueOfAnError() {
+        assertThatThrownBy(() -> parseText("device,action\nQ0,open\nQ1,shut"))
+                .hasMessage("line 3: action is \"shut\", expected OPEN or CLOSE");
+        assertThatThrownBy(() -> parseText("device,action,synchronize\nQ0,close,maybe"))
+                .hasMessageContaining("\"maybe\"");
+        assertThatThrownBy(() -> parseText(Json.format(new Plan(1, false, List.of(), "a tag", List.of(), List.of()))))
+                .hasMessageContaining("a tag");
+    }
+
+    @Property(seed = "1", tries = 300)
+    void keepsQuotedIds(@ForAll @Chars({'a', ',', ';', '"', ' ', '{', 'é', '\n'}) String text, @ForAll Action action) {
+        String device = "<" + text + ">";
+        assertThat(parseText("device,action\n\"" + device.replace("\"", "\"\"") + "\"," + action)
+                        .steps())
+                .containsExactly(new ScheduleStep(device, action, false, null));
+    }
+
+    @Test
+    void rejectsMutatedFilesCleanly() {
+        MutationFuzzer.fuzzDecoder(SPREADSHEET.getBytes(UTF_8), ScheduleFiles::parseSchedule);
+        MutationFuzzer.fuzzDecoder(Json.write(EXPECTED), ScheduleFiles::parseSchedule);
+    }
+
+    private static Schedule parseText(String text) {
+        return ScheduleFiles.parseSchedule(text.getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,112 @@
+package io.interlock.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServer;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Date;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Signs in with the JWTs of a provider whose keys a local server publishes. */
+class OidcTest {
+    private static final String ISSUER = "https://provider.example";
+    private static Vertx vertx;
+    private static RSAKey key;
+    private static TestReplica replica;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws Exception {
+        key = generateKey();
+        vertx = Vertx.vertx();
+        HttpServer provider = vertx.createHttpServer()
+                .requestHandler(request -> request.response().end(new JWKSet(key).toString()))
+                .listen(0, "127.0.0.1")
+                .await();
+        replica = new TestReplica(
+                directory,
+                new OidcSettings(ISSUER, "interlock", "http://127.0.0.1:" + provider.actualPort() + "/keys", "upn"));
+    }
+
+    @AfterAll
+    static void stopServers() {
+        replica.close();
+        vertx.close().await();
+    }
+
+    @Test
+    void acceptsJwtsBesideLocalTokens() throws JOSEException {
+        assertThat(replica.requestJson("GET", "/v1/me", signClaims(createClaims(), key), "")
+                        .get("name")
+                        .asText())
+                .isEqualTo("operator");
+        assertThat(replica.requestJson("GET", "/v1/me", "admin1", "")
+                        .get("name")
+                        .asText())
+                .isEqualTo("admin1");
+    }
+
+    @Test
+    void rejectsInvalidJwts() throws JOSEException {
+        Map<String, String> tokens = Map.of(
+                "other issuer", signClaims(createClaims().issuer("https://other.example"), key),
+                "other audience", signClaims(createClaims().audience("payroll"), key),
+                "expired",
+                        signClaims(
+                                createClaims()
+                                        .expirationTime(Date.from(Instant.now().minusSeconds(600))),
+                                key),
+                "no expiry", signClaims(createClaims().expirationTime(null), key),
+                "unknown user", signClaims(createClaims().claim("upn", "nobody"), key),
+                "user is a number", signClaims(createClaims().claim("upn", 7), key),
+                "other key", signClaims(createClaims(), generateKey()),
+                "unsigned", new PlainJWT(createClaims().build()).serialize(),
+                "malformed", "eyJ.x.y");
+        tokens.forEach((defect, token) -> assertThat(
+                        replica.sendRequest("GET", "/v1/me", token, "").statusCode())
+                .as(defect)
+                .isEqualTo(401));
+    }
+
+    @Test
+    void requiresHttpsForRemoteKeys() {
+        assertThatThrownBy(() ->
+                        new JwtVerifier(new OidcSettings(ISSUER, "interlock", "file:/keys.json", null), Runnable::run))
+                .hasMessageContaining("must use HTTPS");
+    }
+
+    private static RSAKey generateKey() throws JOSEException {
+        return new RSAKeyGenerator(2048).keyID("1").generate();
+    }
+
+    private static JWTClaimsSet.Builder createClaims() {
+        return new JWTClaimsSet.Builder()
+                .issuer(ISSUER)
+                .audience("interlock")
+                .claim("upn", "operator")
+                .expirationTime(Date.from(Instant.now().plusSeconds(600)));
+    }
+
+    private static String signClaims(JWTClaimsSet.Builder claims, RSAKey signingKey) throws JOSEException {
+        SignedJWT jwt = new SignedJWT(
+                new JWSHeader.Builder(JWSAlgorithm.RS256).keyID("1").build(), claims.build());
+        jwt.sign(new RSASSASigner(signingKey));
+        return jwt.serialize();
+    }
+}

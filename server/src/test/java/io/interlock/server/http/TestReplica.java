@@ -1,0 +1,130 @@
+package io.interlock.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.interlock.core.api.Role;
+import io.interlock.core.api.Tokens;
+import io.interlock.core.api.User;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.protocol.codec.Json;
+import io.interlock.server.process.ClusterBootstrap;
+import io.interlock.server.process.ReplicaConfiguration;
+import io.interlock.server.process.ReplicaProcess;
+import io.interlock.transport.CertificateAuthority;
+import io.interlock.transport.Identity;
+import io.interlock.transport.TlsFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A cluster of one replica in this JVM, without stations. Each user's token is the user's name. */
+final class TestReplica implements AutoCloseable {
+    static final String STATION = "../A 1+é?";
+    private static final HttpClient CLIENT =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    final int port = findFreePort();
+    private final ReplicaProcess process;
+
+    TestReplica(Path directory, OidcSettings oidc) throws IOException, InterruptedException {
+        CertificateAuthority authority = CertificateAuthority.generate();
+        Identity identity = new Identity(Identity.Role.REPLICA, "r1");
+        CertificateAuthority.Credentials credentials = authority.issueCertificate(identity, List.of("127.0.0.1"));
+        TlsFiles files = TlsFiles.locate(directory, identity);
+        Files.writeString(files.caCertificate(), authority.getCredentials().certificatePem());
+        Files.writeString(files.certificate(), credentials.certificatePem());
+        Files.writeString(files.privateKey(), credentials.privateKeyPem());
+        ReplicaConfiguration configuration = ReplicaConfiguration.of(
+                "r1",
+                directory.resolve("data"),
+                directory,
+                Map.of("r1", "127.0.0.1:" + findFreePort()),
+                "127.0.0.1:0",
+                new HttpSettings("127.0.0.1:" + port, null, null, List.of("https://peer.example:8443"), oidc));
+        ClusterBootstrap.initialize(
+                List.of(configuration),
+                createModel().buildDefinition(),
+                RuleModes.DEFAULTS,
+                List.of(
+                        createAccount("operator", Role.OPERATOR),
+                        createAccount("admin1", Role.ADMINISTRATOR),
+                        createAccount("admin2", Role.ADMINISTRATOR)));
+        process = ReplicaProcess.start(configuration);
+        for (int attempt = 0; sendRequest("GET", "/health/ready", "", "").statusCode() != 200; attempt++) {
+            assertThat(attempt).isLessThan(1200);
+            Thread.sleep(50);
+        }
+    }
+
+    static TestNetworkBuilder createModel() {
+        return new TestNetworkBuilder()
+                .selectStation(STATION)
+                .addSource("G", "bus")
+                .addBreaker("Q0", "bus", "n1", Position.CLOSED)
+                .addDisconnector("Q9", "n1", "n2", Position.CLOSED);
+    }
+
+    HttpRequest.Builder createRequest(String path, String token) {
+        HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+                .timeout(Duration.ofMinutes(1));
+        return token.isEmpty() ? builder : builder.header("Authorization", "Bearer " + token);
+    }
+
+    /** Single quotes in {@code body} stand for double quotes. */
+    HttpResponse<String> sendRequest(String method, String path, String token, String body) {
+        HttpRequest request = createRequest(path, token)
+                .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+                .build();
+        return CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+    }
+
+    JsonNode requestJson(String method, String path, String token, String body) {
+        HttpResponse<String> response = sendRequest(method, path, token, body);
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return parseJson(response.body());
+    }
+
+    Stream<String> streamLines(HttpRequest.Builder request) {
+        return CLIENT.sendAsync(request.build(), HttpResponse.BodyHandlers.ofLines())
+                .join()
+                .body();
+    }
+
+    static JsonNode parseJson(String text) {
+        return Json.read(text.getBytes(UTF_8), JsonNode.class);
+    }
+
+    @Override
+    public void close() {
+        process.close();
+    }
+
+    private static EntryContent.Account createAccount(String name, Role role) {
+        return new EntryContent.Account(
+                new User(name, List.of(role), true, List.of(), false), List.of(Tokens.hashToken(name)));
+    }
+
+    private static int findFreePort() {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.interlock.systemtests.controlroom;
+
+import static io.interlock.systemtests.harness.Polling.waitUntil;
+
+import io.interlock.systemtests.harness.Programs;
+import java.util.List;
+import java.util.function.Consumer;
+import org.openqa.selenium.By;
+import org.openqa.selenium.InvalidElementStateException;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.NoSuchElementException;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** One signed-in console in headless Chromium. Every lookup waits for its element. */
+final class Browser implements AutoCloseable {
+    private final ChromeDriver driver;
+
+    Browser() {
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(Programs.requireProgram("chromium").toFile())
+                .addArguments(
+                        "--headless",
+                        "--window-size=1800,1100",
+                        "--disable-gpu",
+                        "--disable-quic",
+                        "--disable-dev-shm-usage")
+                .addArguments(
+                        "--no-first-run",
+                        "--disable-background-networking",
+                        "--disable-component-update",
+                        "--disable-sync");
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        driver = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(
+                                Programs.requireProgram("chromedriver").toFile())
+                        .build(),
+                options);
+    }
+
+    void signIn(String url, String token) {
+        driver.get(url);
+        typeText("[name=token]", token + Keys.ENTER);
+        waitForElement("[data-freshness=current] .tile");
+    }
+
+    /** Opens the station of an element through the search box, which also selects the element. */
+    void searchElement(String id) {
+        typeText("[type=search]", id + Keys.ENTER);
+        waitForElement("[data-freshness=current] .selected[data-id='" + id + "']");
+    }
+
+    void clickButton(String label) {
+        interactWith(By.xpath("//button[not(@disabled) and .='" + label + "']"), WebElement::click);
+    }
+
+    void clickElement(String selector) {
+        interactWith(By.cssSelector(selector), WebElement::click);
+    }
+
+    void typeText(String selector, String text) {
+        interactWith(By.cssSelector(selector), element -> element.sendKeys(text));
+    }
+
+    void waitForElement(String selector) {
+        interactWith(By.cssSelector(selector), element -> {});
+    }
+
+    void waitForText(String selector, String expected) {
+        waitUntil(
+                () -> String.valueOf(
+                        driver.executeScript("return document.querySelector(arguments[0])?.textContent", selector)),
+                text -> text.contains(expected));
+    }
+
+    int countElements(String selector) {
+        return driver.findElements(By.cssSelector(selector)).size();
+    }
+
+    /** Returns the distinct colors in which the diagram's wires are painted. */
+    List<?> getWireColors() {
+        return (List<?>)
+                driver.executeScript(
+                        "return [...new Set([...document.querySelectorAll('.wire')].map(wire => getComputedStyle(wire).stroke))]");
+    }
+
+    /** Returns script errors and violations of the content security policy. Failed requests are expected. */
+    List<String> getScriptErrors() {
+        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+                .map(LogEntry::getMessage)
+                .filter(message -> !message.contains("Failed to load resource"))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+
+    private void interactWith(By locator, Consumer<WebElement> action) {
+        waitUntil(
+                () -> {
+                    try {
+                        action.accept(driver.findElement(locator));
+                        return "";
+                    } catch (NoSuchElementException | StaleElementReferenceException | InvalidElementStateException e) {
+                        return e.getRawMessage() + " in: " + driver.executeScript("return document.body.innerText");
+                    }
+                },
+                String::isEmpty);
+    }
+}

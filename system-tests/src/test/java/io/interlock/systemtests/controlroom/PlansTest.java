@@ -1,0 +1,75 @@
+package io.interlock.systemtests.controlroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.client.Session;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.schedule.Plan;
+import io.interlock.core.schedule.PlanRequest;
+import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.systemtests.harness.TestCluster;
+import io.interlock.workload.SimulatorClient;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs generated plans against the simulator, whose own physical model counts the accidents. */
+class PlansTest {
+    private static final int LINE_COUNT = 200;
+
+    @Test
+    void isolatesAndRestoresRandomLinesWithoutAnAccident(@TempDir Path directory) {
+        ModelDefinition model = GridGenerator.generate(150, 1);
+        List<ModelDefinition.Branch> lines = new ArrayList<>(model.lines());
+        Collections.shuffle(lines, new Random(1));
+        try (TestCluster cluster = TestCluster.start(directory, model, options -> options.withHttps(true));
+                SimulatorClient simulator = new SimulatorClient(cluster.getClusterFile())) {
+            cluster.updateField("/settings", "{'travelTimePercent': 0}");
+            Session session = cluster.openSession("operator1");
+            int executedCount = 0;
+            while (executedCount < LINE_COUNT) {
+                assertThat(lines)
+                        .as("lines left after %d feasible plans", executedCount)
+                        .isNotEmpty();
+                String line = lines.removeLast().id();
+                // A line whose outage would split the grid has no plan.
+                Plan isolation = createPlan(session, PlanRequest.Goal.ISOLATE_AND_EARTH, line);
+                if (!isolation.steps().isEmpty()) {
+                    assertThat(isolation.steps().getLast().device()).endsWith(".Q8");
+                    runPlan(session, isolation);
+                    runPlan(session, createPlan(session, PlanRequest.Goal.RESTORE, line));
+                    executedCount++;
+                }
+            }
+            assertThat(simulator.getAccidents().count()).isZero();
+        }
+    }
+
+    private static Plan createPlan(Session session, PlanRequest.Goal goal, String line) {
+        return session.createPlan(new PlanRequest(goal, PlanRequest.Equipment.LINE, line))
+                .join();
+    }
+
+    private static void runPlan(Session session, Plan plan) {
+        assertThat(plan.steps()).as("%s", plan).isNotEmpty();
+        for (ScheduleStep step : plan.steps()) {
+            Decision decision = session.submitCommand(new Request.Command(
+                            UUID.randomUUID().toString(), step.device(), step.action(), step.synchronize(), null, true))
+                    .join();
+            assertThat(decision.outcome()).as("%s", decision).isEqualTo(Outcome.DISPATCHED);
+            Permit permit = session.awaitFieldResult(decision.permitId()).join();
+            assertThat(permit.state()).as("%s", permit).isEqualTo(PermitState.COMPLETED);
+        }
+    }
+}
