@@ -8,11 +8,13 @@ import io.interlock.archive.store.RocksDbStore;
 import io.interlock.replica.Replica;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaSettings;
+import io.interlock.replica.monitoring.StateLoopWatchdog;
 import io.interlock.replica.warmup.ReplicaWarmUp;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicatedLogs;
 import io.interlock.replication.ReplicationEnvironment;
 import io.interlock.replication.ReplicationSettings;
+import io.interlock.replication.ReplicationStatus;
 import io.interlock.replication.warmup.ConsensusWarmUp;
 import io.interlock.server.http.ApiServer;
 import io.interlock.transport.EventLoop;
@@ -34,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,6 +133,13 @@ public final class ReplicaProcess implements AutoCloseable {
                         network,
                         configuration.createLogStorage(),
                         new SecureRandom()));
+        StateLoopWatchdog.start(
+                consensusLoop,
+                stateLoop,
+                () -> log.getStatus().role() == ReplicationStatus.Role.LEADER,
+                () -> reportFatalError(
+                        "the state thread is stuck",
+                        new TimeoutException("it ran no task for " + StateLoopWatchdog.MAX_STALL_SECONDS + " s")));
         return new ReplicaEnvironment(
                 stateLoop,
                 backgroundExecutor,

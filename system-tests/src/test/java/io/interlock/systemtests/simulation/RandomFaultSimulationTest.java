@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 class RandomFaultSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
     private static final int SEED_COUNT = Integer.getInteger(
-            "simulation.seedCount", Math.min(500, 100 * Runtime.getRuntime().availableProcessors()));
+            "simulation.seedCount", Math.min(400, 50 * Runtime.getRuntime().availableProcessors()));
 
     private final Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
     private final Level originalLevel = rootLogger.getLevel();

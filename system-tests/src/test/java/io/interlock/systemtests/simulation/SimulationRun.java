@@ -5,16 +5,23 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.archive.Archive;
+import io.interlock.archive.ArchiveEntry;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
 import io.interlock.core.model.Action;
 import io.interlock.core.rules.RuleModes;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateSnapshot;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.simulator.ControlMessages;
+import io.interlock.replica.ReplicaService;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.simulator.recording.FieldEvent;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -38,6 +45,7 @@ final class SimulationRun {
         operators.stop();
         cluster.runForMs(1_000);
         cluster.waitUntilHealthy();
+        checkStates(cluster);
         String archiveHash = checkArchives(cluster);
         assertThat(cluster.world.getFrameErrors()).isEmpty();
         return new Summary(
@@ -77,6 +85,21 @@ final class SimulationRun {
         }
     }
 
+    /** Requires that each replica, whatever snapshots it installed, equals the state that applied every entry. */
+    private static void checkStates(SimulatedCluster cluster) {
+        for (SimulatedReplica replica : cluster.group.getReplicas()) {
+            StateSnapshot snapshot;
+            do {
+                cluster.runForMs(1);
+                snapshot = cluster.group.awaitResult(replica.getService()
+                        .queryState(ReplicaService.Consistency.RECENT, InterlockState::createSnapshot));
+            } while (snapshot.version() != cluster.log.getState().getVersion());
+            assertThat(Json.format(snapshot))
+                    .as("the state of %s", replica.getId())
+                    .isEqualTo(Json.format(cluster.log.getState().createSnapshot()));
+        }
+    }
+
     /** Requires every committed reply in every archive, and equal hash chains. Returns the last hash. */
     private static String checkArchives(SimulatedCluster cluster) {
         List<SimulatedReplica> replicas = cluster.group.getReplicas();
@@ -100,11 +123,21 @@ final class SimulationRun {
                                 .distinct()
                                 .count()
                         == 1);
-        List<String> hashes = replicas.stream()
-                .map(replica -> replica.getArchive().verifyHashChain())
-                .distinct()
-                .toList();
-        assertThat(hashes).hasSize(1);
-        return hashes.getFirst();
+        Archive firstArchive = replicas.getFirst().getArchive();
+        List<byte[]> expectedEntries = firstArchive.readEncoded(0, Integer.MAX_VALUE);
+        for (SimulatedReplica replica : replicas) {
+            List<byte[]> entries = replica.getArchive().readEncoded(0, Integer.MAX_VALUE);
+            for (int index = 0; index < entries.size(); index++) {
+                if (!Arrays.equals(entries.get(index), expectedEntries.get(index))) {
+                    throw new AssertionError("%s archived %s, expected %s"
+                            .formatted(
+                                    replica.getId(),
+                                    BinaryCodec.decode(entries.get(index), ArchiveEntry.class),
+                                    BinaryCodec.decode(expectedEntries.get(index), ArchiveEntry.class)));
+                }
+            }
+            assertThat(replica.getArchive().verifyHashChain()).isEqualTo(firstArchive.verifyHashChain());
+        }
+        return firstArchive.verifyHashChain();
     }
 }
