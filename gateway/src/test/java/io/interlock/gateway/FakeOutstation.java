@@ -61,7 +61,15 @@ final class FakeOutstation implements ConnectionHandler {
     }
 
     void sendAsdu(Asdu asdu) {
-        link.sendAsdu(AsduCodec.encodeAsdu(asdu), process.getMonotonicTimeNs());
+        sendEncodedAsdu(AsduCodec.encodeAsdu(asdu));
+    }
+
+    void sendEncodedAsdu(byte[] asdu) {
+        link.sendAsdu(asdu, process.getMonotonicTimeNs());
+    }
+
+    boolean isStarted() {
+        return link != null && link.isStarted();
     }
 
     void sendFrame(byte[] frame) {
@@ -109,5 +117,7 @@ final class FakeOutstation implements ConnectionHandler {
     }
 
     @Override
-    public void onClose(String reason) {}
+    public void onClose(String reason) {
+        link = null;
+    }
 }

@@ -14,10 +14,13 @@ import static io.interlock.iec104.asdu.InformationObject.DOUBLE_OFF;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.Action;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.testing.MutationFuzzer;
 import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
@@ -155,6 +158,21 @@ class Iec104DriverTest extends SimulatedGatewayTest {
             runUntil(() -> leader.isLinkUp("A"));
             assertThat(leader.getSnapshotReports("A").getLast().fromSequence()).isGreaterThan(lastSequence);
         }
+    }
+
+    @Test
+    void survivesMutatedAsdus() {
+        byte[] event =
+                AsduCodec.encodeAsdu(FakeOutstation.createReading(M_DP_TB_1, Cause.SPONTANEOUS, 1, DOUBLE_ON, 0));
+        MutationFuzzer.fuzzDecoder(event, mutation -> {
+            runUntil(station::isStarted);
+            station.sendEncodedAsdu(mutation);
+            runForMs(5);
+            if (!station.isStarted()) {
+                throw new InvalidInputException("the gateway closed the connection");
+            }
+        });
+        assertThat(leader.getValues("A.Q0")).contains(UNCONFIRMED).doesNotContain(CLOSED);
     }
 
     @Nested

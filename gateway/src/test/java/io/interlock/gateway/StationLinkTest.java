@@ -235,7 +235,7 @@ class StationLinkTest extends SimulatedGatewayTest {
             assertThat(leader.getSnapshotReports("A").getLast().snapshot().pendingDevices())
                     .containsExactly("A.Q0");
             station.sendCommandUpdate("p1", "A.Q0", CommandState.COMMAND_STATE_FINISHED);
-            runForMs(10);
+            runForMs(250);
             assertThat(leader.getSnapshotReports("A").getLast().snapshot().pendingDevices())
                     .isEmpty();
         }

@@ -39,6 +39,7 @@ public final class StationStream {
     private boolean hasWatermark;
     private boolean isWatermarkUnsent;
     private boolean isSnapshotRequested;
+    private boolean hasPendingDeviceEnded;
     private boolean hasGap = true;
     private boolean isQueuedAsUrgent;
     private boolean isActivated;
@@ -95,8 +96,7 @@ public final class StationStream {
         if (reserveCapacity()) {
             unsentCommands.add(report);
         }
-        // Only a snapshot can tell the replicas that a device is no longer pending.
-        isSnapshotRequested |= !isPending && reportedPendingDevices.contains(device);
+        hasPendingDeviceEnded |= !isPending && reportedPendingDevices.contains(device);
     }
 
     /** Records the status of a command from before the start of this stream. */
@@ -114,6 +114,9 @@ public final class StationStream {
         this.freshAtNs = freshAtNs;
         this.stationClockMs = stationClockMs;
         hasWatermark = true;
+        // Only a snapshot tells the replicas that a device is no longer pending. Waiting until now limits their rate.
+        isSnapshotRequested |= hasPendingDeviceEnded;
+        hasPendingDeviceEnded = false;
         resendWatermark();
     }
 
