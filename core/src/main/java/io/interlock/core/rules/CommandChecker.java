@@ -32,9 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommandChecker {
     /** Limits the backtracking of one check to a few milliseconds; see journal/exactness.md. */
-    static final long DEFAULT_STEP_BUDGET = 200_000;
+    public static final long DEFAULT_STEP_BUDGET = 100_000;
 
-    private static final long EXPLANATION_STEP_BUDGET = 20_000;
+    private static final long TOTAL_STEP_BUDGET = 1_000_000;
+private static final long EXPLANATION_STEP_BUDGET = 100_000;
 
     private final TopologyState state;
     private final GridModel model;
@@ -98,7 +99,7 @@ public final class CommandChecker {
             return new int[0];
         }
         WhatIf whatIf = new WhatIf(state, command.device());
-        WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), stepBudget);
+        WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), stepBudget, TOTAL_STEP_BUDGET);
         Frame before = new Frame(whatIf.getGraph(View.CONDUCTING), Overlay.EMPTY.withPosition(command.device(), false));
         return Arrays.stream(sections)
                 .filter(section -> {
@@ -159,9 +160,9 @@ public final class CommandChecker {
     }
 
     private List<Reason> findReasons(WhatIf whatIf, Movement movement) {
-        WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), stepBudget);
+        WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), stepBudget, TOTAL_STEP_BUDGET);
         ReasonFactory factory = new ReasonFactory(
-                whatIf, movement, texts, new WitnessSearch(whatIf.getPathSearch(), EXPLANATION_STEP_BUDGET));
+                whatIf, movement, texts, new WitnessSearch(whatIf.getPathSearch(), EXPLANATION_STEP_BUDGET / 10, EXPLANATION_STEP_BUDGET));
         HazardRules hazards = new HazardRules(whatIf, movement);
         List<Reason> reasons = new ArrayList<>();
         for (ReasonCode rule : ApplicableRules.listRules(movement)) {

@@ -76,7 +76,7 @@ final class ConflictFinder {
     /** In one world, {@code permit} violates {@code rule} with the device moved and not with it unmoved. */
     private Condition createHazardGain(Movement permit, ReasonCode rule) {
         Condition moved = createHazardViolation(permit, rule, movement.isClose());
-        if (moved.evaluate(Overlay.EMPTY, false) == Condition.REFUTED) {
+        if (search.isRefutedByBounds(moved)) {
             return Condition.of(false);
         }
         Condition unmoved = createHazardViolation(permit, rule, !movement.isClose());

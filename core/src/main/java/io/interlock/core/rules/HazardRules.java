@@ -137,7 +137,7 @@ final class HazardRules {
                 frame.reachesWithout(far, EARTH, hazards),
                 frame.reachesWithout(far, REPORTED_EARTH, LIVE_SENSOR),
                 allOf(not(new Frame(frame.graph(), possible).reaches(far, SOURCE)), frame.reaches(far, EARTH)));
-        return allOf(isEarthed, frame.reachesSeparately(near, hazards, far));
+        return allOf(not(frame.connects(near, far)), isEarthed, frame.reachesSeparately(near, hazards, far));
     }
 
     private Condition joinsIslands() {

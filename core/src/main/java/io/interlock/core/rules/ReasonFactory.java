@@ -191,8 +191,7 @@ final class ReasonFactory {
 
     private Evidence traceLoadedDisconnector(EvidencePath path, Witness witness) {
         for (int disconnector : hazards.findExposedDisconnectors()) {
-            if (hazards.putsUnderLoad(disconnector).evaluate(witness.isProven() ? witness : Overlay.EMPTY, false)
-                    != Condition.REFUTED) {
+            if (search.findWitness(hazards.putsUnderLoad(disconnector), witness.isProven() ? witness : Overlay.EMPTY) != null) {
                 return path.traceToDevice(disconnector);
             }
         }

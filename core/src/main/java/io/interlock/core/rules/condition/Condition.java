@@ -15,7 +15,7 @@ public sealed interface Condition permits Junction, Negation, Reachability {
      *
      * @return {@link #SATISFIED}, {@link #REFUTED}, or an unassigned point on a path that the formula needs
      */
-    int evaluate(Overlay assignment, boolean negated);
+    int evaluate(Assignment assignment, boolean negated);
 
     /**
      * Strengthens the formula, or its negation, with a requirement that every world meets in which it is true with

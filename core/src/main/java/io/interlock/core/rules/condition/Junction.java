@@ -5,7 +5,7 @@ import io.interlock.core.topology.Overlay;
 /** A conjunction or a disjunction. Under negation, each acts as the other. */
 record Junction(boolean isConjunction, Condition[] operands) implements Condition {
     @Override
-    public int evaluate(Overlay assignment, boolean negated) {
+    public int evaluate(Assignment assignment, boolean negated) {
         if (isConjunction == negated) {
             for (Condition operand : operands) {
                 int result = operand.evaluate(assignment, negated);
@@ -15,10 +15,11 @@ record Junction(boolean isConjunction, Condition[] operands) implements Conditio
             }
             return REFUTED;
         }
-        int combined = SATISFIED;
-        for (Condition operand : operands) {
-            int result = operand.evaluate(assignment, negated);
-            if (result == REFUTED) {
+        int combined = SATISFIED; int firstRead = assignment.getReadCount();
+for (Condition operand : operands) {
+// One refuted operand refutes a conjunction, so the reads of the others are not among its causes.
+assignment.discardReads(firstRead, assignment.getReadCount());
+int result = operand.evaluate(assignment, negated); if (result == REFUTED) {
                 return REFUTED;
             }
             combined = combined == SATISFIED ? result : combined;

@@ -5,7 +5,7 @@ import io.interlock.core.topology.Overlay;
 /** Logical negation. */
 record Negation(Condition operand) implements Condition {
     @Override
-    public int evaluate(Overlay assignment, boolean negated) {
+    public int evaluate(Assignment assignment, boolean negated) {
         return operand.evaluate(assignment, !negated);
     }
 

@@ -1,5 +1,7 @@
 package io.interlock.core.rules.condition;
 
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.topology.PointState;
 import static io.interlock.core.rules.condition.Condition.allOf;
 import static io.interlock.core.rules.condition.Condition.not;
 
@@ -18,6 +20,8 @@ sealed interface Reachability extends Condition {
 
     int findPath(Overlay overlay, boolean pruned);
 
+default boolean isPrunedByActivePoints() { return false; }
+
     /** Returns what holds in {@code withoutDevice} if this atom's path enters the device at {@code near}. */
     Condition requireCrossing(Frame withoutDevice, int near, int far);
 
@@ -25,12 +29,12 @@ sealed interface Reachability extends Condition {
     Condition requireEarth(Frame withoutDevice, int node);
 
     @Override
-    default int evaluate(Overlay assignment, boolean negated) {
-        Overlay overlay = frame().overlay().withFallback(assignment);
+    default int evaluate(Assignment assignment, boolean negated) {
         if (!negated) {
-            return findPath(overlay, true);
-        }
-        return findPath(overlay.withFallback(Overlay.ALL_INACTIVE), false) == SATISFIED ? REFUTED : SATISFIED;
+PointState harmlessState = isPrunedByActivePoints() ? PointState.UNCERTAIN : PointState.ACTIVE;
+return findPath(frame().overlay().withFallback(point -> assignment.readState(point, harmlessState)), true); }
+Overlay overlay = frame().overlay().withFallback(point -> PointState.of(assignment.readState(point, PointState.INACTIVE) == PointState.ACTIVE));
+        return findPath(overlay, false) == SATISFIED ? REFUTED : SATISFIED;
     }
 
     @Override
@@ -47,8 +51,10 @@ sealed interface Reachability extends Condition {
     }
 
     /** Node {@code start} reaches one of {@code features}. */
-    record ToFeature(Frame frame, int start, int features, int avoidedFeatures, int avoidedNode)
-            implements Reachability {
+    record ToFeature(Frame frame, int start, int features, int avoidedFeatures, int avoidedNode) implements Reachability {
+@Override
+public boolean isPrunedByActivePoints() { return avoidedNode != IdIndex.ABSENT; }
+
         @Override
         public int findPath(Overlay overlay, boolean pruned) {
             return pruned

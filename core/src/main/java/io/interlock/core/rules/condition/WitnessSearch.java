@@ -1,32 +1,37 @@
 package io.interlock.core.rules.condition;
 
 import io.interlock.core.topology.Overlay;
-import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.search.PathSearch;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether some world satisfies a {@link Condition}.
  *
  * <p>The certain and possible graphs decide most conditions at once. Otherwise the condition needs several paths that
- * may exclude each other. The search then builds those paths one switch at a time, bounds the condition again after
- * each, and backtracks when it is refuted. It never assigns a point that is on no needed path.
+ * may exclude each other. The search then builds those paths one switch at a time and bounds the condition again after
+ * each. On a refutation it jumps back to the latest decision that caused it. It never assigns a point that is on no
+ * needed path.
  *
- * <p>All searches of one instance share a step budget. Once it is spent, a condition that the bounds do not refute
- * counts as satisfiable, which errs toward refusal. The budget counts graph steps, not time, so replicas agree.
+ * <p>Work is limited. A condition that is not refuted within the limits counts as satisfiable, which errs toward
+ * refusal. The limits count graph steps, not time, so that all replicas agree.
  */
 public final class WitnessSearch {
-    private static final Witness MINIMAL_WORLD = new Witness(IntList.of(), true);
-
     private final PathSearch pathSearch;
+    private final long stepsPerSearch;
+    private final Assignment assignment = new Assignment();
+    /** For each level, the activations that imply it. An activation is a free decision, and implies itself. */
+    private final List<BitSet> levelCauses = new ArrayList<>();
+
     private long remainingSteps;
 
-    public WitnessSearch(PathSearch pathSearch, long stepBudget) {
+    public WitnessSearch(PathSearch pathSearch, long stepsPerSearch, long totalSteps) {
         this.pathSearch = pathSearch;
-        this.remainingSteps = stepBudget;
+        this.stepsPerSearch = stepsPerSearch;
+        this.remainingSteps = totalSteps;
     }
 
     /** Returns a world that satisfies {@code condition}, or null if there is none. */
@@ -36,63 +41,62 @@ public final class WitnessSearch {
 
     /** As {@link #findWitness(Condition)}, among the worlds that agree with {@code assumptions}. */
     public @Nullable Witness findWitness(Condition condition, Overlay assumptions) {
-        int bound = condition.evaluate(assumptions, false);
-        if (bound == Condition.REFUTED || bound == Condition.SATISFIED) {
-            return bound == Condition.SATISFIED ? MINIMAL_WORLD : null;
+        return searchWithin(condition, assumptions, stepsPerSearch);
+    }
+
+    /** Returns whether the certain and possible graphs alone refute {@code condition}. */
+    public boolean isRefutedByBounds(Condition condition) {
+        return searchWithin(condition, Overlay.EMPTY, 0) == null;
+    }
+
+    private @Nullable Witness searchWithin(Condition condition, Overlay assumptions, long stepBudget) {
+        if (remainingSteps <= 0) {
+            return new Witness(IntList.of(), false);
         }
-        long stepLimit = pathSearch.getStepCount() + remainingSteps;
-        Witness witness = new Assignment(assumptions, stepLimit).extendPaths(condition, bound);
-        remainingSteps = stepLimit - pathSearch.getStepCount();
+        long firstStep = pathSearch.getStepCount();
+        assignment.reset(assumptions);
+        levelCauses.clear();
+        Witness witness = extendPaths(condition, firstStep + stepBudget);
+        remainingSteps -= pathSearch.getStepCount() - firstStep;
         return witness;
     }
 
-    private final class Assignment implements Overlay {
-        private final Overlay assumptions;
-        private final long stepLimit;
-        private final Int2ObjectOpenHashMap<PointState> states = new Int2ObjectOpenHashMap<>();
-        private final IntArrayList trail = new IntArrayList();
-
-        Assignment(Overlay assumptions, long stepLimit) {
-            this.assumptions = assumptions;
-            this.stepLimit = stepLimit;
-        }
-
-        @Override
-        public PointState getState(int point) {
-            PointState state = states.get(point);
-            return state == null ? assumptions.getState(point) : state;
-        }
-
-        private @Nullable Witness extendPaths(Condition condition, int initialBound) {
-            int trailLength = trail.size();
-            for (int bound = initialBound; bound != Condition.REFUTED; bound = condition.evaluate(this, false)) {
-                if (bound == Condition.SATISFIED) {
-                    return createWitness(true);
-                }
-                trail.add(bound);
-                states.put(bound, PointState.ACTIVE);
-                Witness witness = isBudgetSpent()
-                        ? createWitness(false)
-                        : extendPaths(condition, condition.evaluate(this, false));
-                if (witness != null) {
-                    return witness;
-                }
-                states.put(bound, PointState.INACTIVE);
+    private @Nullable Witness extendPaths(Condition condition, long stepLimit) {
+        while (true) {
+            int bound = condition.evaluate(assignment, false);
+            if (bound == Condition.REFUTED && !reverseLatestCause()) {
+                return null;
             }
-            while (trail.size() > trailLength) {
-                states.remove(trail.popInt());
+            if (bound == Condition.SATISFIED || pathSearch.getStepCount() >= stepLimit) {
+                return new Witness(assignment.listActivePoints(), bound == Condition.SATISFIED);
             }
-            return null;
+            if (bound != Condition.REFUTED) {
+                BitSet decision = new BitSet();
+                decision.set(levelCauses.size());
+                levelCauses.add(decision);
+                assignment.discardReads(0, assignment.getReadCount());
+                assignment.assignPoint(bound, true);
+            }
         }
+    }
 
-        private boolean isBudgetSpent() {
-            return pathSearch.getStepCount() >= stepLimit;
+    /** Deactivates the latest activation that caused the refutation. Returns false if none did. */
+    private boolean reverseLatestCause() {
+        if (assignment.getReadCount() == 0) {
+            return false;
         }
-
-        private Witness createWitness(boolean isProven) {
-            IntArrayList activePoints = new IntArrayList(trail);
-            activePoints.removeIf(point -> states.get(point) != PointState.ACTIVE);
-            return new Witness(activePoints, isProven);
+        BitSet causes = new BitSet();
+        assignment.takeReads().stream().forEach(level -> causes.or(levelCauses.get(level)));
+        if (causes.isEmpty()) {
+            return false;
         }
+        int level = causes.length() - 1;
+        int point = assignment.getPoint(level);
+        causes.clear(level);
+        assignment.backtrackTo(level);
+        levelCauses.subList(level, levelCauses.size()).clear();
+        levelCauses.add(causes);
+        assignment.assignPoint(point, false);
+        return true;
     }
 }
