@@ -2,10 +2,10 @@ package io.interlock.core.rules;
 
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.rules.ConflictFinder.PermitConflict;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Frame;
 import io.interlock.core.rules.condition.Movement;
-import io.interlock.core.rules.condition.Witness;
 import io.interlock.core.rules.condition.WitnessSearch;
 import io.interlock.core.topology.Certainty;
 import io.interlock.core.topology.Command;
@@ -17,6 +17,7 @@ import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.SectionSet;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;
+import io.interlock.core.topology.search.Avoidance;
 import io.interlock.core.topology.search.CommandEffect;
 import io.interlock.core.topology.search.PathSearch;
 import io.interlock.core.topology.search.WhatIf;
@@ -31,11 +32,11 @@ import org.jspecify.annotations.Nullable;
  * the command, and no method changes the logical state.
  */
 public final class CommandChecker {
-    /** Limits the backtracking of one check to a few milliseconds; see journal/exactness.md. */
+    /** The graph steps for one condition. A step takes about 50 ns; see journal/exactness.md. */
     public static final long DEFAULT_STEP_BUDGET = 100_000;
 
-    private static final long TOTAL_STEP_BUDGET = 1_000_000;
-private static final long EXPLANATION_STEP_BUDGET = 100_000;
+    private static final long TOTAL_STEP_BUDGET = 400_000;
+    private static final long EXPLANATION_STEP_BUDGET = 30_000;
 
     private final TopologyState state;
     private final GridModel model;
@@ -65,11 +66,8 @@ private static final long EXPLANATION_STEP_BUDGET = 100_000;
         }
         WhatIf whatIf = new WhatIf(state, command.device());
         List<Reason> reasons = findReasons(whatIf, movement);
-        boolean isLocked = false;
-        for (Reason reason : reasons) {
-            isLocked |= reason.mode() == RuleMode.LOCKED;
-        }
-        SectionSet affected = isLocked ? SectionSet.EMPTY : new CommandEffect(whatIf, command).getAffectedSections();
+        SectionSet affected =
+                hasLockedReason(reasons) ? SectionSet.EMPTY : new CommandEffect(whatIf, command).getAffectedSections();
         return new Verdict(reasons, affected, findIgnoredSensors(whatIf, movement));
     }
 
@@ -161,8 +159,9 @@ private static final long EXPLANATION_STEP_BUDGET = 100_000;
 
     private List<Reason> findReasons(WhatIf whatIf, Movement movement) {
         WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), stepBudget, TOTAL_STEP_BUDGET);
-        ReasonFactory factory = new ReasonFactory(
-                whatIf, movement, texts, new WitnessSearch(whatIf.getPathSearch(), EXPLANATION_STEP_BUDGET / 10, EXPLANATION_STEP_BUDGET));
+        WitnessSearch explanationSearch =
+                new WitnessSearch(whatIf.getPathSearch(), EXPLANATION_STEP_BUDGET / 2, EXPLANATION_STEP_BUDGET);
+        ReasonFactory factory = new ReasonFactory(whatIf, movement, texts, explanationSearch);
         HazardRules hazards = new HazardRules(whatIf, movement);
         List<Reason> reasons = new ArrayList<>();
         for (ReasonCode rule : ApplicableRules.listRules(movement)) {
@@ -180,20 +179,29 @@ private static final long EXPLANATION_STEP_BUDGET = 100_000;
                 }
                 continue;
             }
-            Condition violation = rule.isSupplyRule()
-                    ? new SupplyRules(whatIf, movement, null).createViolation(rule)
-                    : hazards.createViolation(rule);
-            Witness witness = search.findWitness(violation);
-            if (witness != null) {
-                reasons.add(factory.explainViolation(new Finding(rule, violation, witness), mode));
+            List<Condition> violations = rule.isSupplyRule()
+                    ? List.of(new SupplyRules(whatIf, movement, null).createViolation(rule))
+                    : hazards.listViolations(rule);
+            Finding finding = Finding.searchAny(rule, violations, search);
+            if (finding != null) {
+                reasons.add(factory.explainViolation(finding, mode));
             }
         }
         if (movement.device() != IdIndex.ABSENT) {
-            new ConflictFinder(whatIf, modes, movement, search)
-                    .findConflicts()
-                    .forEach(conflict -> reasons.add(factory.explainConflict(conflict)));
+            // After a locked violation, a conflict only adds detail, so it gets a smaller budget and must be proven.
+            boolean isLocked = hasLockedReason(reasons);
+            WitnessSearch conflictSearch =
+                    isLocked ? new WitnessSearch(whatIf.getPathSearch(), stepBudget, DEFAULT_STEP_BUDGET) : search;
+            PermitConflict conflict = new ConflictFinder(whatIf, modes, movement, conflictSearch).findConflict();
+            if (conflict != null && (!isLocked || conflict.finding().witness().isProven())) {
+                reasons.add(factory.explainConflict(conflict));
+            }
         }
         return List.copyOf(reasons);
+    }
+
+    private static boolean hasLockedReason(List<Reason> reasons) {
+        return !reasons.isEmpty() && reasons.stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED);
     }
 
     /** A sensor can matter only if a terminal may reach it without reaching a source. */
@@ -211,7 +219,7 @@ private static final long EXPLANATION_STEP_BUDGET = 100_000;
                                                         Overlay.ALL_ACTIVE,
                                                         terminal,
                                                         model.getNode1(sensor),
-                                                        Features.SOURCE)
+                                                        Avoidance.ofFeatures(Features.SOURCE))
                                         == PathSearch.CONNECTED);
             }
             if (isRelevant) {

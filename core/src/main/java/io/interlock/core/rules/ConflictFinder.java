@@ -1,5 +1,9 @@
 package io.interlock.core.rules;
 
+import static io.interlock.core.rules.condition.Condition.allOf;
+import static io.interlock.core.rules.condition.Condition.anyOf;
+import static io.interlock.core.rules.condition.Condition.not;
+
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.rules.condition.Witness;
@@ -9,15 +13,11 @@ import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.search.WhatIf;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the outstanding permits that would gain a violation if a new command were outstanding too. */
 final class ConflictFinder {
-    /** One conflict refuses the command. A few more help the operator; thousands would only fill the log. */
-    private static final int MAX_CONFLICTS = 4;
-
     private final WhatIf whatIf;
     private final TopologyState state;
     private final RuleModes modes;
@@ -35,59 +35,77 @@ final class ConflictFinder {
         this.search = search;
     }
 
-    List<PermitConflict> findConflicts() {
-        List<PermitConflict> conflicts = new ArrayList<>();
+    /** Returns the first conflict that has a proven witness or, failing that, one that could not be excluded. */
+    @Nullable
+    PermitConflict findConflict() {
         if (!state.hasOutstandingCommands()) {
-            return conflicts;
+            return null;
         }
+        PermitConflict unproven = null;
         boolean includeEarthColor =
                 modes.isCheckedAnywhere(ReasonCode.EARTH_SPREAD) || modes.isCheckedAnywhere(ReasonCode.UNDEFINED_AREA);
         for (int device : Influence.findPermitDevices(whatIf, movement, includeEarthColor)) {
             for (OutstandingCommand permit : state.getOutstanding(device)) {
-                Finding finding =
-                        permit.unprotected() || conflicts.size() == MAX_CONFLICTS ? null : findGainedViolation(permit);
-                if (finding != null) {
-                    conflicts.add(new PermitConflict(permit, finding));
+                Finding finding = permit.unprotected() ? null : findGainedViolation(permit);
+                if (finding != null && finding.witness().isProven()) {
+                    return new PermitConflict(permit, finding);
+                }
+                unproven = unproven == null && finding != null ? new PermitConflict(permit, finding) : unproven;
+                if (unproven != null && search.isBudgetSpent()) {
+                    return unproven;
                 }
             }
         }
-        return conflicts;
+        return unproven;
     }
 
     private @Nullable Finding findGainedViolation(OutstandingCommand outstanding) {
         Movement permit = Movement.of(state.getModel(), outstanding.command());
+        Finding best = null;
         for (ReasonCode rule : ApplicableRules.listRules(permit)) {
             RuleMode mode = modes.getMode(rule, state.getModel(), permit.device());
             if (mode == RuleMode.LOCKED || (mode == RuleMode.OVERRIDABLE && !rule.isSupplyRule())) {
-                Condition gain = switch (rule) {
-                    case LOAD_INTERRUPTION, NETWORK_SPLIT -> createSupplyGain(permit, rule);
-                    case UNDEFINED_AREA -> Condition.of(gainsUndefinedArea(permit));
-                    default -> createHazardGain(permit, rule);
+                Finding finding = switch (rule) {
+                    case LOAD_INTERRUPTION, NETWORK_SPLIT ->
+                        Finding.searchAny(rule, List.of(createSupplyGain(permit, rule)), search);
+                    case UNDEFINED_AREA ->
+                        Finding.searchAny(rule, List.of(Condition.of(gainsUndefinedArea(permit))), search);
+                    default -> findHazardGain(permit, rule);
                 };
-                Witness witness = search.findWitness(gain);
-                if (witness != null) {
-                    return new Finding(rule, gain, witness);
+                best = Finding.selectStronger(best, finding);
+                if (Finding.isProven(best)) {
+                    break;
                 }
             }
         }
-        return null;
+        return best;
     }
 
     /** In one world, {@code permit} violates {@code rule} with the device moved and not with it unmoved. */
-    private Condition createHazardGain(Movement permit, ReasonCode rule) {
-        Condition moved = createHazardViolation(permit, rule, movement.isClose());
-        if (search.isRefutedByBounds(moved)) {
-            return Condition.of(false);
+    private @Nullable Finding findHazardGain(Movement permit, ReasonCode rule) {
+        List<Condition> moved = listHazardViolations(permit, rule, movement.isClose());
+        List<Condition> unmoved = List.of();
+        Finding best = null;
+        for (int index = 0; index < moved.size() && !Finding.isProven(best); index++) {
+            Condition violation = moved.get(index);
+            if (!search.isRefutedByBounds(violation)) {
+                unmoved = unmoved.isEmpty() ? listHazardViolations(permit, rule, !movement.isClose()) : unmoved;
+
+                Condition gain = allOf(violation, not(anyOf(unmoved.toArray(Condition[]::new))));
+                Witness witness = search.findWitness(
+                        allOf(violation, not(unmoved.get(index))),
+                        unmoved.stream().map(Condition::not).toList());
+                best = Finding.selectStronger(best, witness == null ? null : new Finding(rule, gain, witness));
+            }
         }
-        Condition unmoved = createHazardViolation(permit, rule, !movement.isClose());
-        return Condition.allOf(moved.requireCause(movement, false), Condition.not(unmoved));
+        return best;
     }
 
-    private Condition createHazardViolation(Movement permit, ReasonCode rule, boolean deviceClosed) {
+    private List<Condition> listHazardViolations(Movement permit, ReasonCode rule, boolean deviceClosed) {
         // The possible graph follows the readings, so it keeps a device that is about to open.
         Overlay possible = Overlay.ALL_ACTIVE.withPosition(movement.device(), deviceClosed || !movement.isClose());
         return new HazardRules(whatIf, permit, Overlay.EMPTY.withPosition(movement.device(), deviceClosed), possible)
-                .createViolation(rule);
+                .listViolations(rule);
     }
 
     private Condition createSupplyGain(Movement permit, ReasonCode rule) {

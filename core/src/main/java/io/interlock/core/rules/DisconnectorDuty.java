@@ -21,6 +21,7 @@ final class DisconnectorDuty {
     private final Frame before;
     private final Frame openBefore;
     private final Frame open;
+    private final int disconnector;
     private final int node1;
     private final int node2;
     private final @Nullable Movement close;
@@ -29,6 +30,7 @@ final class DisconnectorDuty {
     DisconnectorDuty(GridModel model, int disconnector, Frame before, @Nullable Movement close) {
         this.before = before;
         this.close = close;
+        this.disconnector = disconnector;
         openBefore = before.withPosition(disconnector, false);
         open = close == null ? openBefore : openBefore.withPosition(close.device(), true);
         node1 = model.getNode1(disconnector);
@@ -39,7 +41,7 @@ final class DisconnectorDuty {
         return allOf(
                 open.reaches(node1, INFEED),
                 open.reaches(node2, INFEED),
-                not(hasBypass()),
+                not(open.withView(View.SWITCHES_ONLY).connects(node1, node2)),
                 reachesSourceOr(node1, LOAD),
                 reachesSourceOr(node2, LOAD),
                 anyOf(reachesSourceOr(node1, SOURCE), reachesSourceOr(node2, SOURCE)));
@@ -54,10 +56,6 @@ final class DisconnectorDuty {
                 open.reachesWithout(far, BRANCH, SOURCE | LOAD),
                 not(reachesUnexplainedSensor(far)),
                 anyOf(open.reachesSeparately(near, SOURCE, far), reachesUnexplainedSensor(near)));
-    }
-
-    private Condition hasBypass() {
-        return open.withView(View.SWITCHES_ONLY).connects(node1, node2);
     }
 
     private Condition reachesSourceOr(int node, int features) {
@@ -76,6 +74,9 @@ final class DisconnectorDuty {
     }
 
     private Condition hadUnexplainedSensor(int node) {
-        return allOf(not(before.reaches(node, SOURCE)), openBefore.reachesWithout(node, LIVE_SENSOR, SOURCE));
+        Condition suppliedThroughDisconnector = allOf(
+                before.isClosed(disconnector),
+                before.withPosition(disconnector, true).reaches(node, SOURCE));
+        return allOf(openBefore.reachesWithout(node, LIVE_SENSOR, SOURCE), not(suppliedThroughDisconnector));
     }
 }

@@ -45,6 +45,12 @@ final class EvidencePath {
         return endAtPoint(device);
     }
 
+    /** A live sensor is usually on the section itself, so a path to {@code features} shows more of the switches. */
+    Evidence traceToFeatureOrSensor(int features) {
+        return traceToFeature(
+                graph.reachesFeature(world, startNodes.getInt(0), features) ? features : Features.VOLTAGE);
+    }
+
     Evidence traceToFeature(int features) {
         int node = traceToNode(candidate -> (graph.getNodeFeatures(candidate) & features) != 0
                 || ((graph.getNodeFeatures(candidate) & Features.UNCERTAIN_SHUNT) != 0
@@ -79,7 +85,11 @@ final class EvidencePath {
         }
         int point = findActiveShunt(node, features);
         if (point != IdIndex.ABSENT) {
-            return endAtPoint(point);
+            Evidence evidence = endAtPoint(point);
+            boolean standsForSource = features != Features.LIVE_SENSOR && !model.isSwitch(point);
+            return standsForSource
+                    ? new Evidence(evidence.path(), "live " + model.describeSection(model.getNodeSection(node)))
+                    : evidence;
         }
         String earthId = state.getPortableEarths(node).getFirst();
         return endAtNode(node, ElementType.PORTABLE_EARTH, earthId, "portable earth " + earthId);
@@ -141,7 +151,8 @@ final class EvidencePath {
     private Evidence endAtNode(int node, ElementType type, String id, String name) {
         int station = model.getNodeStation(node);
         elements.add(new PathElement(type, id, model.getStations().getId(station)));
+        String stationName = model.getStations().getName(station);
         return new Evidence(
-                List.copyOf(elements), name + " at " + model.getStations().getName(station));
+                List.copyOf(elements), name.contains(" " + stationName + " ") ? name : name + " at " + stationName);
     }
 }

@@ -16,6 +16,7 @@ import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Frame;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.topology.Overlay;
+import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.View;
 import io.interlock.core.topology.search.ContractedGraph;
 import io.interlock.core.topology.search.NodeSearch;
@@ -24,7 +25,9 @@ import io.interlock.core.topology.search.WhatIf;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** The rules that are defined on one world, each as the condition under which a movement violates it. */
 final class HazardRules {
@@ -51,14 +54,25 @@ final class HazardRules {
         this.possible = possible.withPosition(movement.device(), false);
     }
 
-    /** Returns the violation of {@code rule}, which must apply to the movement. */
-    Condition createViolation(ReasonCode rule) {
+    /** Lists the independent ways to violate {@code rule}, which must apply to the movement. */
+    List<Condition> listViolations(ReasonCode rule) {
+        if (rule != ReasonCode.DISCONNECTOR_IN_TRAVEL) {
+            return List.of(createViolation(rule));
+        }
+        List<Condition> violations = new ArrayList<>();
+        for (int disconnector : findExposedDisconnectors()) {
+            violations.add(putsUnderLoad(disconnector));
+        }
+        return violations;
+    }
+
+    private Condition createViolation(ReasonCode rule) {
         return switch (rule) {
             case ENERGIZE_EARTHED -> movement.matchEitherSide(this::energizesEarth);
-            case EARTH_ENERGIZED -> before.reaches(movement.node1(), VOLTAGE);
+            case EARTH_ENERGIZED -> reachesHazard(before.graph(), VOLTAGE);
             case EARTH_NOT_ISOLATED ->
                 movement.isEarthing()
-                        ? new Frame(createIsolationGraph(), before.overlay()).reaches(movement.node1(), INFEED)
+                        ? reachesHazard(createIsolationGraph(), INFEED)
                         : movement.matchEitherSide(this::removesIsolation);
             case EARTH_BOUNDARY_LOAD -> Condition.of(!listBoundaryLoadNodes().isEmpty());
             case VOLTAGE_PRESENT -> before.reaches(movement.node1(), LIVE_SENSOR);
@@ -66,10 +80,6 @@ final class HazardRules {
             case DISCONNECTOR_UNDER_LOAD -> new DisconnectorDuty(model, movement.device(), before, null).switchesLoad();
             case DISCONNECTOR_CHARGING ->
                 new DisconnectorDuty(model, movement.device(), before, null).switchesChargingCurrent();
-            case DISCONNECTOR_IN_TRAVEL ->
-                anyOf(Arrays.stream(findExposedDisconnectors())
-                        .mapToObj(this::putsUnderLoad)
-                        .toArray(Condition[]::new));
             case EARTH_SPREAD -> movement.matchEitherSide(this::spreadsEarth);
             default -> throw new IllegalArgumentException(rule + " is not defined on one world");
         };
@@ -112,6 +122,15 @@ final class HazardRules {
                 new DisconnectorDuty(model, disconnector, before, movement).switchesLoad());
     }
 
+    /** The second operand alone defines the rule. The first makes the reason name switches before unknown sensors. */
+    private Condition reachesHazard(ContractedGraph graph, int hazards) {
+        Overlay withoutUnknownSensors =
+                point -> model.isSwitch(point) ? before.overlay().getState(point) : PointState.INACTIVE;
+        return anyOf(
+                new Frame(graph, withoutUnknownSensors).reaches(movement.node1(), hazards),
+                new Frame(graph, before.overlay()).reaches(movement.node1(), hazards));
+    }
+
     private boolean isInTravel(int device) {
         return whatIf.getState().getReading(device).isInTravel();
     }
@@ -143,12 +162,12 @@ final class HazardRules {
     private Condition joinsIslands() {
         int node1 = movement.node1();
         int node2 = movement.node2();
+        // The conducting graph, which other rules explore anyway, settles the common case.
+        if (whatIf.areCertainlyConnected(View.CONDUCTING, node1, node2)) {
+            return Condition.of(false);
+        }
         Frame synchronous = before.withView(View.SYNCHRONOUS);
-        // The first three operands are implied. They reuse the conducting graph, which is explored anyway.
         return allOf(
-                not(before.connects(node1, node2)),
-                before.reaches(node1, VOLTAGE),
-                before.reaches(node2, VOLTAGE),
                 synchronous.reachesSeparately(node1, VOLTAGE, node2),
                 synchronous.reachesSeparately(node2, VOLTAGE, node1));
     }

@@ -109,15 +109,20 @@ final class ReasonFactory {
     private Dependency analyzeDependency(Finding finding) {
         Witness witness = finding.witness();
         Condition absence = Condition.not(finding.condition());
-        Witness safeWorld = search.findWitness(absence);
+        Witness safeWorld = search.findWitnessAssuming(absence, Overlay.EMPTY);
         if (safeWorld == null) {
             return new Dependency(Certainty.CERTAIN, false, IntList.of(), witness);
         }
         Overlay permitPositions = point -> isUnknown(point) ? PointState.UNCERTAIN : witness.getState(point);
-        Witness safeReadings = finding.rule().isSupplyRule() ? null : search.findWitness(absence, permitPositions);
+        Witness safeReadings =
+                finding.rule().isSupplyRule() ? null : search.findWitnessAssuming(absence, permitPositions);
         IntList points = new IntArrayList(witness.activePoints());
         points.addAll((safeReadings == null ? safeWorld : safeReadings).activePoints());
-        return new Dependency(Certainty.POSSIBLE, safeReadings != null, points, witness);
+        return new Dependency(
+                Certainty.POSSIBLE,
+                safeReadings != null || (!witness.isProven() && !finding.rule().isSupplyRule()),
+                points,
+                witness);
     }
 
     private Reason createReason(ReasonCode code, RuleMode mode, Dependency dependency, Detail detail) {
@@ -180,7 +185,11 @@ final class ReasonFactory {
                 new EvidencePath(graph, world.withPosition(movement.device(), false), movement.getTerminals());
         return switch (finding.rule()) {
             case ENERGIZE_EARTHED, EARTH_SPREAD -> path.traceToFeature(Features.EARTH);
-            case EARTH_NOT_ISOLATED -> path.traceToFeature(movement.isEarthing() ? Features.INFEED : Features.EARTH);
+            case EARTH_ENERGIZED -> path.traceToFeatureOrSensor(Features.SOURCE);
+            case EARTH_NOT_ISOLATED ->
+                movement.isEarthing()
+                        ? path.traceToFeatureOrSensor(Features.SOURCE | Features.LOAD)
+                        : path.traceToFeature(Features.EARTH);
             case VOLTAGE_PRESENT -> path.traceToFeature(Features.LIVE_SENSOR);
             case LOAD_INTERRUPTION, EARTH_BOUNDARY_LOAD -> path.traceToLoad(loadNodes);
             case DISCONNECTOR_UNDER_LOAD -> path.traceToFeature(Features.INFEED);
@@ -191,7 +200,9 @@ final class ReasonFactory {
 
     private Evidence traceLoadedDisconnector(EvidencePath path, Witness witness) {
         for (int disconnector : hazards.findExposedDisconnectors()) {
-            if (search.findWitness(hazards.putsUnderLoad(disconnector), witness.isProven() ? witness : Overlay.EMPTY) != null) {
+            if (search.findWitnessAssuming(
+                            hazards.putsUnderLoad(disconnector), witness.isProven() ? witness : Overlay.EMPTY)
+                    != null) {
                 return path.traceToDevice(disconnector);
             }
         }

@@ -77,8 +77,9 @@ final class SupplyRules {
                 .forEach(node -> {
                     if ((whatIf.getState().getNodeFeatures(node) & LOAD) != 0
                             && (whatIf.areCertainlyConnected(View.CONDUCTING, far, node)
-                                    || search.findWitness(
-                                                    allOf(certain.connectsWithout(far, node, SOURCE), interruption))
+                                    || search.findWitnessAssuming(
+                                                    allOf(certain.connectsWithout(far, node, SOURCE), interruption),
+                                                    Overlay.EMPTY)
                                             != null)) {
                         interrupted.add(node);
                     }

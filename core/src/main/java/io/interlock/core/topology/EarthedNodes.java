@@ -6,43 +6,63 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 
 /**
- * The nodes that certainly reach an earth, repaired on the first read after a change.
+ * A superset of the nodes that certainly reach an earth, repaired on the first read after a change. It only lets
+ * searches be skipped, so its content does not affect any result.
  *
  * <p>Proving from a live node that it reaches <em>no</em> earth would flood its whole voltage level. Earthed zones are
  * small and rarely change, so they are flooded from the earths instead.
  */
 final class EarthedNodes {
+    /** A fault makes a zone as large as a voltage level. Flooding it again is then spread over many reads. */
+    private static final int FLOODED_NODES_PER_READ = 100;
+
     private final BitSet earthed = new BitSet();
-    private final BitSet invalid = new BitSet();
+    private final BitSet mayGrow = new BitSet();
+    private final BitSet mayShrink = new BitSet();
+    private int readsUntilShrink;
 
     EarthedNodes copy() {
         EarthedNodes copy = new EarthedNodes();
         copy.earthed.or(earthed);
-        copy.invalid.or(invalid);
+        copy.mayGrow.or(mayGrow);
+        copy.mayShrink.or(mayShrink);
+        copy.readsUntilShrink = readsUntilShrink;
         return copy;
     }
 
     void invalidateNode(int node) {
-        invalid.set(node);
+        mayGrow.set(node);
+        mayShrink.set(node);
     }
 
     /** A switch outside all earthed zones matters only if another change extends a zone to it, which is recorded. */
     void invalidateEdge(int node1, int node2) {
         if (earthed.get(node1) || earthed.get(node2)) {
-            invalid.set(node1);
-            invalid.set(node2);
+            invalidateNode(node1);
+            invalidateNode(node2);
         }
     }
 
-    boolean containsNode(TopologyState state, int node) {
-        if (!invalid.isEmpty()) {
-            IntArrayList nodes = IntArrayList.toList(invalid.stream());
-            invalid.clear();
+    boolean containsNode(TopologyState state, int queriedNode) {
+        readsUntilShrink = Math.max(0, readsUntilShrink - 1);
+        if (readsUntilShrink == 0 && !mayShrink.isEmpty()) {
+            IntArrayList nodes = takeNodes(mayShrink);
             floodFlag(state, nodes, false);
-            nodes.removeIf(candidate -> (state.getNodeFeatures(candidate) & Features.EARTH) == 0);
+            readsUntilShrink = nodes.size() / FLOODED_NODES_PER_READ;
+            nodes.forEach(node -> mayGrow.set(node));
+        }
+        if (!mayGrow.isEmpty()) {
+            IntArrayList nodes = takeNodes(mayGrow);
+            nodes.removeIf(start -> !earthed.get(start) && (state.getNodeFeatures(start) & Features.EARTH) == 0);
             floodFlag(state, nodes, true);
         }
-        return earthed.get(node);
+        return earthed.get(queriedNode);
+    }
+
+    private static IntArrayList takeNodes(BitSet nodes) {
+        IntArrayList list = IntArrayList.toList(nodes.stream());
+        nodes.clear();
+        return list;
     }
 
     /** Sets the flag of {@code nodes} to {@code value}, and appends and sets each neighbor whose flag differs. */

@@ -7,12 +7,19 @@ public interface Overlay {
     Overlay ALL_ACTIVE = point -> PointState.ACTIVE;
     Overlay ALL_INACTIVE = point -> PointState.INACTIVE;
 
+    /** The overlay {@code base} with the state of one device replaced. */
+    record Forced(int device, PointState state, Overlay base) implements Overlay {
+        @Override
+        public PointState getState(int point) {
+            return point == device ? state : base.getState(point);
+        }
+    }
+
     /** Returns the assumed state of {@code point}, or UNCERTAIN if this overlay makes no assumption. */
     PointState getState(int point);
 
     default Overlay withPosition(int device, boolean closed) {
-        PointState state = PointState.of(closed);
-        return point -> point == device ? state : getState(point);
+        return new Forced(device, PointState.of(closed), this);
     }
 
     /** Returns an overlay that consults {@code fallback} where this one makes no assumption. */

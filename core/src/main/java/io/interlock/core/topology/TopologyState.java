@@ -202,8 +202,8 @@ public final class TopologyState {
         return summaries.getSummary(this, station, view);
     }
 
-    /** Returns whether {@code node} reaches an earth in every world, without crossing a transformer. */
-    public boolean isCertainlyEarthed(int node) {
+    /** Returns false only if {@code node} has no earth in the certain graph without transformers. */
+    public boolean mayHaveCertainEarth(int node) {
         return earthedNodes.containsNode(this, node);
     }
 

@@ -12,6 +12,7 @@ import io.interlock.core.topology.ColorChange;
 import io.interlock.core.topology.Coloring;
 import io.interlock.core.topology.TopologyState;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,7 +53,12 @@ class EvaluatorPropertyTest {
             Scenario scenario = testCase.scenario();
             Verdict bounded = new CommandChecker(scenario.getState(), scenario.getModes(), ReadingAges.UNAVAILABLE, 0)
                     .checkCommand(testCase.command().toCommand(testCase.getModel()));
-            assertThat(getCodes(bounded)).containsAll(testCase.oracle().checkCommand(testCase.command()));
+            Set<ReasonCode> expected = new HashSet<>(testCase.oracle().checkCommand(testCase.command()));
+            if (bounded.reasons().stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED)) {
+                // A command that is refused for good lists a conflict only if it is proven.
+                expected.remove(ReasonCode.PERMIT_CONFLICT);
+            }
+            assertThat(getCodes(bounded)).containsAll(expected);
         });
     }
 

@@ -28,7 +28,7 @@ final class Assignment {
 
     /** Returns the state of {@code point}, and logs the read unless the state is {@code harmlessState}. */
     PointState readState(int point, PointState harmlessState) {
-        int level = points.isEmpty() ? UNASSIGNED : pointLevels.getOrDefault(point, UNASSIGNED);
+        int level = findLevel(point);
         if (level == UNASSIGNED) {
             return assumptions.getState(point);
         }
@@ -37,6 +37,21 @@ final class Assignment {
             readLevels.add(level);
         }
         return state;
+    }
+
+    /** Makes a search use as few activations as possible, and no unassigned point. Logs nothing. */
+    PointState getStateWithActivationsOptional(int point) {
+        int level = findLevel(point);
+        if (level == UNASSIGNED) {
+            return PointState.of(assumptions.getState(point) == PointState.ACTIVE);
+        }
+        return activeLevels.get(level) ? PointState.UNCERTAIN : PointState.INACTIVE;
+    }
+
+    void logReads(int[] assignedPoints) {
+        for (int point : assignedPoints) {
+            readLevels.add(findLevel(point));
+        }
     }
 
     int getReadCount() {
@@ -58,8 +73,6 @@ final class Assignment {
         return levels;
     }
 
-    
-
     int getPoint(int level) {
         return points.getInt(level);
     }
@@ -79,5 +92,9 @@ final class Assignment {
 
     IntList listActivePoints() {
         return IntArrayList.toList(activeLevels.stream().map(points::getInt));
+    }
+
+    private int findLevel(int point) {
+        return points.isEmpty() ? UNASSIGNED : pointLevels.getOrDefault(point, UNASSIGNED);
     }
 }

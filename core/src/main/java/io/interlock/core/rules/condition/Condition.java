@@ -1,6 +1,5 @@
 package io.interlock.core.rules.condition;
 
-import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.search.PathSearch;
 
 /** A Boolean formula over reachability in one world. Its variables are the uncertain points. */
@@ -13,15 +12,9 @@ public sealed interface Condition permits Junction, Negation, Reachability {
     /**
      * Bounds the formula, or its negation, by the certain and the possible graph under {@code assignment}.
      *
-     * @return {@link #SATISFIED}, {@link #REFUTED}, or an unassigned point on a path that the formula needs
+     * @return {@link #SATISFIED}, {@link #REFUTED}, or the {@link PathSearch} id of a path that the formula needs
      */
     int evaluate(Assignment assignment, boolean negated);
-
-    /**
-     * Strengthens the formula, or its negation, with a requirement that every world meets in which it is true with
-     * {@code movement} made and false without it: some path must cross the moved device.
-     */
-    Condition requireCause(Movement movement, boolean negated);
 
     static Condition of(boolean value) {
         return value ? allOf() : anyOf();

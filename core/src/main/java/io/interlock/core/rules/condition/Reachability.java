@@ -1,103 +1,43 @@
 package io.interlock.core.rules.condition;
 
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.topology.PointState;
-import static io.interlock.core.rules.condition.Condition.allOf;
-import static io.interlock.core.rules.condition.Condition.not;
-
-import io.interlock.core.topology.Features;
 import io.interlock.core.topology.Overlay;
+import io.interlock.core.topology.PointState;
+import io.interlock.core.topology.search.Avoidance;
+import io.interlock.core.topology.search.PathSearch;
 
 /**
- * An atom of a {@link Condition}. Atoms are monotone: activating a point can only make one true. So the possible graph
- * refutes an atom, and the certain graph refutes its negation.
+ * The atom of a {@link Condition}: node {@code start} reaches node {@code target} or, if that is absent, one of
+ * {@code features}. It is monotone: activating a point can only make it true. So the possible graph refutes an atom,
+ * and the certain graph refutes its negation.
  *
- * <p>The {@code avoided} components of an atom prune its search. The conjunction around the atom must imply that no
- * path enters them, so that they do not change its meaning.
+ * @param avoidance prunes the search; the conjunction around the atom must imply that no path enters what it names
  */
-sealed interface Reachability extends Condition {
-    Frame frame();
-
-    int findPath(Overlay overlay, boolean pruned);
-
-default boolean isPrunedByActivePoints() { return false; }
-
-    /** Returns what holds in {@code withoutDevice} if this atom's path enters the device at {@code near}. */
-    Condition requireCrossing(Frame withoutDevice, int near, int far);
-
-    /** Returns what holds in {@code withoutDevice} if this atom's path ends in an earthing switch at {@code node}. */
-    Condition requireEarth(Frame withoutDevice, int node);
-
+record Reachability(Frame frame, int start, int target, int features, Avoidance avoidance) implements Condition {
     @Override
-    default int evaluate(Assignment assignment, boolean negated) {
-        if (!negated) {
-PointState harmlessState = isPrunedByActivePoints() ? PointState.UNCERTAIN : PointState.ACTIVE;
-return findPath(frame().overlay().withFallback(point -> assignment.readState(point, harmlessState)), true); }
-Overlay overlay = frame().overlay().withFallback(point -> PointState.of(assignment.readState(point, PointState.INACTIVE) == PointState.ACTIVE));
-        return findPath(overlay, false) == SATISFIED ? REFUTED : SATISFIED;
+    public int evaluate(Assignment assignment, boolean negated) {
+        if (negated) {
+            int path = findPath(assignment::getStateWithActivationsOptional, Avoidance.NONE);
+            if (path >= 0) {
+                assignment.logReads(frame.graph().getWhatIf().getPathSearch().getPathPoints(path));
+            }
+            return path == REFUTED ? SATISFIED : REFUTED;
+        }
+        // An active point can block a path only by connecting it to an avoided node.
+        PointState harmlessState = avoidance.nodes().isEmpty() ? PointState.ACTIVE : PointState.UNCERTAIN;
+        return findPath(point -> assignment.readState(point, harmlessState), avoidance);
     }
 
-    @Override
-    default Condition requireCause(Movement movement, boolean negated) {
-        if (movement.isClose() == negated
-                || !movement.affectsView(frame().graph().getView())) {
-            return Condition.of(false);
-        }
-        Frame withoutDevice = frame().withPosition(movement.device(), false);
-        Condition cause = movement.isEarthingSwitch()
-                ? requireEarth(withoutDevice, movement.node1())
-                : movement.matchEitherSide((near, far) -> requireCrossing(withoutDevice, near, far));
-        return allOf(negated ? not(this) : this, cause);
+    private int findPath(Overlay assumptions, Avoidance pruning) {
+        PathSearch search = frame.graph().getWhatIf().getPathSearch();
+        Overlay overlay = frame.overlay().withFallback(assumptions);
+        return target == IdIndex.ABSENT
+                ? search.findFeature(frame.graph(), overlay, start, features, pruning)
+                : search.findConnection(frame.graph(), overlay, start, target, pruning);
     }
 
-    /** Node {@code start} reaches one of {@code features}. */
-    record ToFeature(Frame frame, int start, int features, int avoidedFeatures, int avoidedNode) implements Reachability {
-@Override
-public boolean isPrunedByActivePoints() { return avoidedNode != IdIndex.ABSENT; }
-
-        @Override
-        public int findPath(Overlay overlay, boolean pruned) {
-            return pruned
-                    ? frame.getPathSearch()
-                            .findFeature(frame.graph(), overlay, start, features, avoidedFeatures, avoidedNode)
-                    : frame.getPathSearch().findFeature(frame.graph(), overlay, start, features);
-        }
-
-        @Override
-        public Condition requireCrossing(Frame withoutDevice, int near, int far) {
-            return allOf(
-                    not(withoutDevice.reaches(near, features | avoidedFeatures)),
-                    new ToNode(withoutDevice, near, start, features | avoidedFeatures),
-                    new ToFeature(withoutDevice, far, features, avoidedFeatures, near));
-        }
-
-        @Override
-        public Condition requireEarth(Frame withoutDevice, int node) {
-            return (features & (Features.EARTH | Features.REPORTED_EARTH)) == 0
-                    ? Condition.of(false)
-                    : new ToNode(withoutDevice, node, start, avoidedFeatures);
-        }
-    }
-
-    /** Two nodes are connected. */
-    record ToNode(Frame frame, int node1, int node2, int avoidedFeatures) implements Reachability {
-        @Override
-        public int findPath(Overlay overlay, boolean pruned) {
-            return frame.getPathSearch()
-                    .findConnection(frame.graph(), overlay, node1, node2, pruned ? avoidedFeatures : Features.NONE);
-        }
-
-        @Override
-        public Condition requireCrossing(Frame withoutDevice, int near, int far) {
-            return allOf(
-                    not(withoutDevice.connects(near, far)),
-                    withoutDevice.connects(near, node1),
-                    withoutDevice.connects(far, node2));
-        }
-
-        @Override
-        public Condition requireEarth(Frame withoutDevice, int node) {
-            return Condition.of(false);
-        }
+    /** Returns the result of the path search with no point assigned. */
+    int computeBound() {
+        return findPath(Overlay.EMPTY, avoidance);
     }
 }

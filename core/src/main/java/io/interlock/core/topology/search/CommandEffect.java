@@ -2,6 +2,7 @@ package io.interlock.core.topology.search;
 
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.topology.Certainty;
 import io.interlock.core.topology.ColorChange;
 import io.interlock.core.topology.ColorEvidence;
 import io.interlock.core.topology.Coloring;
@@ -39,6 +40,8 @@ public final class CommandEffect {
     private final ColorEvidence before;
     private final ColorEvidence after;
     private final IntArrayList changedNodes = new IntArrayList();
+    /** The terminal, if any, whose whole side gains or loses its last possible source. */
+    private int switchedTerminal = IdIndex.ABSENT;
 
     public CommandEffect(WhatIf whatIf, Command command) {
         this.whatIf = whatIf;
@@ -58,9 +61,15 @@ public final class CommandEffect {
                 Overlay.EMPTY.withPosition(device, command.isClose()));
         for (int terminal : terminals) {
             addVoltageChanges(terminal);
-            addCertainEarthChanges(terminal);
         }
-        addPossibleEarthChanges();
+        // Usually the command energizes or de-energizes a small side without earths, which needs no further graph.
+        if ((whatIf.getState().getAvailableFeatures() & Features.EARTH) != 0
+                && (switchedTerminal == IdIndex.ABSENT
+                        || whatIf.getGraph(View.CONDUCTING)
+                                .reachesFeature(possibleWithoutDevice, switchedTerminal, Features.EARTH))) {
+            addEarthChanges(Certainty.CERTAIN);
+            addEarthChanges(Certainty.POSSIBLE);
+        }
     }
 
     /** Returns the sections at the terminals, those that change color, and the isolated zone of a new earth. */
@@ -133,6 +142,7 @@ public final class CommandEffect {
         }
         boolean mayBeEnergized = after.mayBeEnergized(terminal);
         if (before.mayBeEnergized(terminal) != mayBeEnergized) {
+            switchedTerminal = terminal;
             changedNodes.addAll(listNodes(View.CONDUCTING, possibleWithoutDevice, terminal));
         } else if (wasEnergized != isEnergized) {
             changedNodes.addAll(listNodes(View.CONDUCTING, Overlay.ALL_INACTIVE, terminal));
@@ -155,50 +165,56 @@ public final class CommandEffect {
         }
     }
 
-    private void addCertainEarthChanges(int terminal) {
-        if (before.isEarthed(terminal) != after.isEarthed(terminal)
-                && (after.isEnergized(terminal) || !after.mayBeEnergized(terminal))) {
-            changedNodes.addAll(listNodes(View.WITHOUT_TRANSFORMERS, Overlay.ALL_INACTIVE, terminal));
-        }
-    }
-
-    /** Proving that a live side has no possible earth floods it, so the larger side is searched only if it matters. */
-    private void addPossibleEarthChanges() {
+    /** Proving that a live side has no earth floods it, so the larger side is searched only if the answer matters. */
+    private void addEarthChanges(Certainty graph) {
         if (terminals.length == 1) {
-            if (!mayReachEarth(terminals[0])) {
-                changedNodes.addAll(listNodesShowingPossibleEarth(terminals[0]));
+            if (!reachesEarth(terminals[0], graph)) {
+                changedNodes.addAll(listNodesShowingEarth(terminals[0], graph));
             }
             return;
         }
         int smaller = whatIf.getPathSearch()
                 .findSmallerSide(
-                        whatIf.getGraph(View.WITHOUT_TRANSFORMERS), possibleWithoutDevice, terminals[0], terminals[1]);
+                        whatIf.getGraph(View.WITHOUT_TRANSFORMERS), getOverlay(graph), terminals[0], terminals[1]);
         if (smaller == IdIndex.ABSENT) {
             return;
         }
         int larger = smaller == terminals[0] ? terminals[1] : terminals[0];
-        if (!mayReachEarth(smaller)) {
-            IntList nodes = listNodesShowingPossibleEarth(smaller);
-            if (!nodes.isEmpty() && mayReachEarth(larger)) {
-                changedNodes.addAll(nodes);
+        if (!reachesEarth(smaller, graph)) {
+            if (mayReachEarth(larger, graph)) {
+                IntList nodes = listNodesShowingEarth(smaller, graph);
+                changedNodes.addAll(!nodes.isEmpty() && reachesEarth(larger, graph) ? nodes : IntList.of());
             }
-        } else if (!mayReachEarth(larger)) {
-            changedNodes.addAll(listNodesShowingPossibleEarth(larger));
+        } else if (!reachesEarth(larger, graph)) {
+            changedNodes.addAll(listNodesShowingEarth(larger, graph));
         }
     }
 
-    /** Lists the nodes on the side of {@code terminal} that a change of possible earth alone would recolor. */
-    private IntList listNodesShowingPossibleEarth(int terminal) {
-        if (before.mayBeEnergized(terminal) != after.mayBeEnergized(terminal)) {
+    /** Lists the nodes on the side of {@code terminal} that gaining or losing an earth in {@code graph} recolors. */
+    private IntList listNodesShowingEarth(int terminal, Certainty graph) {
+        if (terminal == switchedTerminal
+                || (graph == Certainty.CERTAIN && !after.isEnergized(terminal) && after.mayBeEnergized(terminal))) {
             return IntList.of();
         }
-        IntList nodes = listNodes(View.WITHOUT_TRANSFORMERS, possibleWithoutDevice, terminal);
-        nodes.removeIf(node -> before.isEnergized(node) || after.isEnergized(node));
+        IntList nodes = listNodes(View.WITHOUT_TRANSFORMERS, getOverlay(graph), terminal);
+        if (graph == Certainty.POSSIBLE) {
+            nodes.removeIf(node -> before.isEnergized(node) || after.isEnergized(node));
+        }
         return nodes;
     }
 
-    private boolean mayReachEarth(int node) {
-        return whatIf.getGraph(View.WITHOUT_TRANSFORMERS).reachesFeature(possibleWithoutDevice, node, Features.EARTH);
+    private boolean mayReachEarth(int node, Certainty graph) {
+        return graph == Certainty.POSSIBLE || whatIf.getState().mayHaveCertainEarth(node);
+    }
+
+    private boolean reachesEarth(int node, Certainty graph) {
+        return (terminals.length == 1 || mayReachEarth(node, graph))
+                && whatIf.getGraph(View.WITHOUT_TRANSFORMERS).reachesFeature(getOverlay(graph), node, Features.EARTH);
+    }
+
+    /** Returns the overlay of the certain or possible graph without the commanded device. */
+    private Overlay getOverlay(Certainty graph) {
+        return graph == Certainty.CERTAIN ? Overlay.ALL_INACTIVE : possibleWithoutDevice;
     }
 
     private boolean reachesCertainly(int node, int features) {

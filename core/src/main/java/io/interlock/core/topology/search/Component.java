@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Component {
     static final int END_OF_LIST = -1;
+    static final int UNKNOWN_FEATURES = -1;
 
     @Nullable
     Component mergedInto;
@@ -26,6 +27,9 @@ final class Component {
     /** Pairs of an uncertain point and the node behind it (absent for a shunt point). Cached once complete. */
     @Nullable
     IntArrayList boundary;
+
+    /** The features of the whole possible component, or UNKNOWN_FEATURES. */
+    int possibleFeatures = UNKNOWN_FEATURES;
 
     boolean isComplete() {
         return pendingHead == END_OF_LIST;

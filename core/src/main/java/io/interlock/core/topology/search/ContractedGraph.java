@@ -15,7 +15,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ContractedGraph {
     private static final int INITIAL_CAPACITY = 48;
+    private static final int LARGE_BOUNDARY_LENGTH = 400;
 
     private final WhatIf whatIf;
     private final TopologyState state;
@@ -72,7 +75,8 @@ public final class ContractedGraph {
 
     /** Returns whether {@code node} reaches one of {@code features} through points that {@code overlay} makes active. */
     public boolean reachesFeature(Overlay overlay, int node, int features) {
-        return whatIf.getPathSearch().findFeature(this, overlay, node, features) == PathSearch.CONNECTED;
+        return whatIf.getPathSearch().findFeature(this, overlay, node, features, Avoidance.NONE)
+                == PathSearch.CONNECTED;
     }
 
     Component getComponent(int node) {
@@ -141,6 +145,35 @@ public final class ContractedGraph {
             component.boundary = boundary;
         }
         return boundary;
+    }
+
+    /** Spares repeated scans of a large boundary for features that the possible graph lacks altogether. */
+    boolean mayReachFeature(Component component, int features) {
+        if (component.possibleFeatures == Component.UNKNOWN_FEATURES
+                && getBoundary(component).size() > LARGE_BOUNDARY_LENGTH) {
+            List<Component> members = new ArrayList<>(List.of(component));
+            int found = Features.NONE;
+            component.possibleFeatures = Features.NONE;
+            for (int head = 0; head < members.size(); head++) {
+                found |= members.get(head).features;
+                IntArrayList boundary = getBoundary(members.get(head));
+                for (int index = 0; index < boundary.size(); index += 2) {
+                    if (boundary.getInt(index + 1) == IdIndex.ABSENT) {
+                        found |= state.getShuntFeatures(boundary.getInt(index));
+                        continue;
+                    }
+                    Component neighbor = completeComponent(getComponent(boundary.getInt(index + 1)));
+                    if (neighbor.possibleFeatures == Component.UNKNOWN_FEATURES) {
+                        neighbor.possibleFeatures = Features.NONE;
+                        members.add(neighbor);
+                    }
+                }
+            }
+            for (Component member : members) {
+                member.possibleFeatures = found;
+            }
+        }
+        return (component.possibleFeatures & features) != 0;
     }
 
     private void addUncertainPoints(int node, IntArrayList boundary) {

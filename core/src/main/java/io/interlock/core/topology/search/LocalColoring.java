@@ -36,8 +36,7 @@ public final class LocalColoring implements ColorEvidence {
 
     @Override
     public boolean isEarthed(int node) {
-        return (whatIf.getState().isCertainlyEarthed(node) || whatIf.canDeviceConnectEarth())
-                && whatIf.getGraph(View.WITHOUT_TRANSFORMERS).reachesFeature(certain, node, Features.EARTH);
+        return whatIf.getGraph(View.WITHOUT_TRANSFORMERS).reachesFeature(certain, node, Features.EARTH);
     }
 
     @Override

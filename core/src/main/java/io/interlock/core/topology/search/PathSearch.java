@@ -6,13 +6,16 @@ import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Three-valued reachability in a {@link ContractedGraph}, under an overlay that assigns some uncertain points.
  *
  * <p>A search returns {@link #CONNECTED} if a path of active points exists, {@link #DISCONNECTED} if no path exists
- * even with all unassigned points active, and otherwise the first unassigned point on a path that needs the fewest.
+ * even with all unassigned points active, and otherwise the id of a path that needs the fewest of them.
  */
 public final class PathSearch {
     public static final int CONNECTED = -2;
@@ -21,6 +24,12 @@ public final class PathSearch {
     private final TopologyState state;
     private final Frontier forward = new Frontier();
     private final Frontier backward = new Frontier();
+    private final List<Component> avoidedLiveComponents = new ArrayList<>();
+    /** Pairs of a point and the id of the path before it. The id of a path is the offset of its last pair. */
+    private final IntArrayList pathLinks = new IntArrayList();
+
+    private int avoidedFeatures;
+    private int avoidedMark;
     private int lastMark;
     private long stepCount;
 
@@ -37,23 +46,18 @@ public final class PathSearch {
         return ++lastMark;
     }
 
-    public int findFeature(ContractedGraph graph, Overlay overlay, int start, int features) {
-        return findFeature(graph, overlay, start, features, Features.NONE, IdIndex.ABSENT);
+    public void countStep() {
+        stepCount++;
     }
 
-    /**
-     * Searches from node {@code start} for one of {@code features}. The path enters no component that has one of
-     * {@code avoidedFeatures}, and skips components that are found to be connected to {@code avoidedNode}.
-     */
-    public int findFeature(
-            ContractedGraph graph, Overlay overlay, int start, int features, int avoidedFeatures, int avoidedNode) {
+    /** Searches from node {@code start} for one of {@code features}. */
+    public int findFeature(ContractedGraph graph, Overlay overlay, int start, int features, Avoidance avoidance) {
         stepCount++;
         if ((features & state.getAvailableFeatures()) == 0) {
             return DISCONNECTED;
         }
         int mark = createMark();
-        Component avoidedSource =
-                avoidedNode == IdIndex.ABSENT ? null : markUpToSource(graph, overlay, avoidedNode, mark);
+        prepareAvoidance(graph, overlay, avoidance);
         forward.reset(start);
         while (!forward.isEmpty()) {
             int node = forward.peekNode();
@@ -62,9 +66,7 @@ public final class PathSearch {
                 return result;
             }
             Component component = graph.getComponent(node);
-            if (component.visitMark == mark
-                    || graph.hasFeature(component, avoidedFeatures)
-                    || (avoidedSource != null && graph.completeSmaller(component, avoidedSource) == null)) {
+            if (component.visitMark == mark || isAvoided(graph, component)) {
                 continue;
             }
             if (graph.hasFeature(component, features)) {
@@ -72,21 +74,24 @@ public final class PathSearch {
             }
             component = component.findRoot();
             component.visitMark = mark;
-            addNeighbors(graph.getBoundary(component), overlay, forward, result, features);
+            if (graph.mayReachFeature(component, features)) {
+                addNeighbors(graph.getBoundary(component), overlay, forward, result, features);
+            }
         }
         return DISCONNECTED;
     }
 
-    /** Searches from both nodes for a path that enters no component with one of {@code avoidedFeatures}. */
-    public int findConnection(ContractedGraph graph, Overlay overlay, int node1, int node2, int avoidedFeatures) {
+    /** Searches from both nodes for a path between them. */
+    public int findConnection(ContractedGraph graph, Overlay overlay, int node1, int node2, Avoidance avoidance) {
         stepCount++;
+        prepareAvoidance(graph, overlay, avoidance);
         int forwardMark = createMark();
         int backwardMark = createMark();
         forward.reset(node1);
         backward.reset(node2);
         while (true) {
-            Component first = peekComponent(graph, forward, forwardMark, avoidedFeatures);
-            Component second = first == null ? null : peekComponent(graph, backward, backwardMark, avoidedFeatures);
+            Component first = peekComponent(graph, forward, forwardMark);
+            Component second = first == null ? null : peekComponent(graph, backward, backwardMark);
             if (first == null || second == null) {
                 return DISCONNECTED;
             }
@@ -110,21 +115,44 @@ public final class PathSearch {
 
     /** Returns whichever node's side is cheaper to explore completely, or {@link IdIndex#ABSENT} if a path joins them. */
     public int findSmallerSide(ContractedGraph graph, Overlay overlay, int node1, int node2) {
-        if (findConnection(graph, overlay, node1, node2, Features.NONE) != DISCONNECTED) {
+        if (findConnection(graph, overlay, node1, node2, Avoidance.NONE) != DISCONNECTED) {
             return IdIndex.ABSENT;
         }
         return forward.isEmpty() ? node1 : node2;
     }
 
-    private static int joinResults(int first, int second) {
-        return first == CONNECTED ? second : first;
+    /** Returns the unassigned points of {@code path}, from its start. */
+    public int[] getPathPoints(int path) {
+        IntArrayList points = new IntArrayList();
+        for (int link = path; link != CONNECTED; link = pathLinks.getInt(link + 1)) {
+            points.add(pathLinks.getInt(link));
+        }
+        return IntArrays.reverse(points.toIntArray());
     }
 
-    private static @Nullable Component peekComponent(
-            ContractedGraph graph, Frontier frontier, int mark, int avoidedFeatures) {
+    /** Invalidates all path ids. */
+    public void discardPaths() {
+        pathLinks.clear();
+    }
+
+    private int extendPath(int path, int point) {
+        pathLinks.add(point);
+        pathLinks.add(path);
+        return pathLinks.size() - 2;
+    }
+
+    private int joinResults(int forwardPath, int backwardPath) {
+        int path = forwardPath;
+        for (int link = backwardPath; link != CONNECTED; link = pathLinks.getInt(link + 1)) {
+            path = extendPath(path, pathLinks.getInt(link));
+        }
+        return path;
+    }
+
+    private @Nullable Component peekComponent(ContractedGraph graph, Frontier frontier, int mark) {
         while (!frontier.isEmpty()) {
             Component component = graph.getComponent(frontier.peekNode());
-            if (component.visitMark != mark && !graph.hasFeature(component, avoidedFeatures)) {
+            if (component.visitMark != mark && !isAvoided(graph, component)) {
                 return component;
             }
             frontier.removeFirst();
@@ -132,25 +160,40 @@ public final class PathSearch {
         return null;
     }
 
-    /** Marks what {@code node} reaches through active points, and returns, unexplored, a component with a source. */
-    private @Nullable Component markUpToSource(ContractedGraph graph, Overlay overlay, int node, int mark) {
-        Component source = null;
-        backward.reset(node);
-        while (!backward.isEmpty()) {
-            int next = backward.peekNode();
-            if (backward.removeFirst() != CONNECTED) {
-                break;
-            }
-            Component component = graph.getComponent(next);
-            if (graph.hasFeature(component, Features.VOLTAGE)) {
-                source = component;
-            } else if (component.visitMark != mark) {
-                component = component.findRoot();
-                component.visitMark = mark;
-                addNeighbors(graph.getBoundary(component), overlay, backward, CONNECTED, Features.NONE);
+    private boolean isAvoided(ContractedGraph graph, Component component) {
+        if (component.visitMark == avoidedMark || graph.hasFeature(component, avoidedFeatures)) {
+            return true;
+        }
+        for (int index = 0; index < avoidedLiveComponents.size(); index++) {
+            if (graph.completeSmaller(component, avoidedLiveComponents.get(index)) == null) {
+                return true;
             }
         }
-        return source;
+        return false;
+    }
+
+    /** Marks what the avoided nodes reach through active points. A live component is large, so it is only listed. */
+    private void prepareAvoidance(ContractedGraph graph, Overlay overlay, Avoidance avoidance) {
+        avoidedFeatures = avoidance.features();
+        avoidedMark = createMark();
+        avoidedLiveComponents.clear();
+        for (int index = 0; index < avoidance.nodes().size(); index++) {
+            backward.reset(avoidance.nodes().getInt(index));
+            while (!backward.isEmpty()) {
+                int node = backward.peekNode();
+                if (backward.removeFirst() != CONNECTED) {
+                    break;
+                }
+                Component component = graph.getComponent(node);
+                if (graph.hasFeature(component, Features.VOLTAGE)) {
+                    avoidedLiveComponents.add(component);
+                } else if (component.visitMark != avoidedMark) {
+                    component = component.findRoot();
+                    component.visitMark = avoidedMark;
+                    addNeighbors(graph.getBoundary(component), overlay, backward, CONNECTED, Features.NONE);
+                }
+            }
+        }
     }
 
     /** Queues the far ends of {@code boundary}. A shunt point that has one of {@code features} is queued without a node. */
@@ -166,7 +209,7 @@ public final class PathSearch {
             if (pointState == PointState.ACTIVE) {
                 frontier.addFirst(target, result);
             } else if (pointState == PointState.UNCERTAIN) {
-                frontier.addLast(target, joinResults(result, point));
+                frontier.addLast(target, extendPath(result, point));
             }
         }
     }

@@ -81,14 +81,6 @@ public final class WhatIf {
         return node == shuntNode ? state.computeNodeFeatures(node, device) : state.getNodeFeatures(node);
     }
 
-    /** Returns whether closing the device could make a node certainly earthed that is not so in the state itself. */
-    boolean canDeviceConnectEarth() {
-        return device != IdIndex.ABSENT
-                && (shuntNode != IdIndex.ABSENT
-                        || state.isCertainlyEarthed(getModel().getNode1(device))
-                        || state.isCertainlyEarthed(getModel().getNode2(device)));
-    }
-
     boolean hasTerminalIn(int station) {
         return station == station1 || station == station2;
     }

@@ -170,14 +170,16 @@ final class Transition {
     }
 
     private boolean loadsDisconnector(Scope scope, Predicate<Reading> isReadingSelected) {
-        return terminals.stream()
-                .flatMap(terminal -> network.listNodes(terminal, before, scope).stream())
-                .flatMap(node -> network.getEdges(node).stream())
-                .filter(edge -> edge.kind().equals("DISCONNECTOR"))
-                .map(Edge::device)
-                .filter(device ->
-                        !device.equals(command.device()) && isReadingSelected.test(scenario.readings.get(device)))
-                .distinct()
-                .anyMatch(device -> getDuty(device, after) == Duty.LOAD && getDuty(device, before) != Duty.LOAD);
+        return scenario.readings.values().stream().anyMatch(isReadingSelected)
+                && terminals.stream()
+                        .flatMap(terminal -> network.listNodes(terminal, before, scope).stream())
+                        .flatMap(node -> network.getEdges(node).stream())
+                        .filter(edge -> edge.kind().equals("DISCONNECTOR"))
+                        .map(Edge::device)
+                        .filter(device -> !device.equals(command.device())
+                                && isReadingSelected.test(scenario.readings.get(device)))
+                        .distinct()
+                        .anyMatch(
+                                device -> getDuty(device, after) == Duty.LOAD && getDuty(device, before) != Duty.LOAD);
     }
 }

@@ -1,0 +1,165 @@
+package io.interlock.benchmarks.check;
+
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.rules.CommandChecker;
+import io.interlock.core.rules.ReadingAges;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.core.rules.Verdict;
+import io.interlock.core.topology.Command;
+import io.interlock.core.topology.Features;
+import io.interlock.core.topology.OutstandingCommand;
+import io.interlock.core.topology.Overlay;
+import io.interlock.core.topology.PointState;
+import io.interlock.core.topology.Reading;
+import io.interlock.core.topology.TopologyState;
+import io.interlock.core.topology.View;
+import io.interlock.core.topology.search.WhatIf;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forty operators who isolate, earth and restore lines and transformers, mostly in a few stations. One command in ten
+ * is a mistake on a random device. Further permits stay outstanding throughout, and are issued before the grid
+ * condition applies, so that bad readings make some of them possibly unsafe.
+ */
+public final class CommandTraffic {
+    private static final int OPERATOR_COUNT = 40;
+    private static final int CHANGES_PER_COMMAND = 2_500;
+    private static final int MAX_CIRCUIT_BREAKERS = 6;
+
+    private final GridModel model;
+    private final TopologyState state;
+    private final GridCondition condition;
+    private final Random random;
+    private final SkewedDevices devices;
+    private final List<Operator> operators =
+            Stream.generate(Operator::new).limit(OPERATOR_COUNT).toList();
+
+    private static final class Operator {
+        final Deque<Integer> remainingSteps = new ArrayDeque<>();
+        final Deque<Integer> stepsToUndo = new ArrayDeque<>();
+
+        @Nullable
+        Runnable completion;
+    }
+
+    public CommandTraffic(GridModel model, GridCondition condition, int standingPermitCount, long seed) {
+        this.model = model;
+        this.condition = condition;
+        state = Grids.createNormalState(model);
+        random = new Random(seed);
+        devices = new SkewedDevices(model, random);
+        CommandChecker checker = new CommandChecker(state, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
+        for (int count = 0; count < standingPermitCount; ) {
+            Command command = createToggle(random.nextInt(model.getSwitchCount()));
+            if (checker.checkCommand(command).reasons().isEmpty()) {
+                issuePermit(command);
+                count++;
+            }
+        }
+        condition.applyTo(state, random);
+    }
+
+    public TopologyState getState() {
+        return state;
+    }
+
+    /** Completes one operator's last command, and passes that operator's next command to {@code check}. */
+    public void runCommand(Function<Command, Verdict> check) {
+        Operator operator = operators.get(random.nextInt(operators.size()));
+        if (operator.completion != null) {
+            operator.completion.run();
+            operator.completion = null;
+        }
+        if (condition == GridCondition.CHURN) {
+            changePositions();
+        }
+        if (random.nextInt(10) == 0) {
+            var unused = check.apply(createToggle(devices.drawDevice()));
+            return;
+        }
+        while (operator.remainingSteps.isEmpty() && operator.stepsToUndo.isEmpty()) {
+            planOutage(operator);
+        }
+        boolean isRestoring = operator.remainingSteps.isEmpty();
+        Command command = createToggle(isRestoring ? operator.stepsToUndo.pop() : operator.remainingSteps.pop());
+        Verdict verdict = check.apply(command);
+        if (verdict.reasons().isEmpty()) {
+            issuePermit(command);
+            operator.completion = () -> completeCommand(command, verdict);
+            if (!isRestoring) {
+                operator.stepsToUndo.push(command.device());
+            }
+        } else {
+            operator.remainingSteps.clear();
+            if (isRestoring && random.nextInt(4) > 0) {
+                operator.stepsToUndo.push(command.device());
+            }
+        }
+    }
+
+    private void planOutage(Operator operator) {
+        int device = devices.drawDevice();
+        int node = Math.max(model.getNode1(device), random.nextBoolean() ? model.getNode2(device) : 0);
+        if ((state.getNodeFeatures(node) & Features.BRANCH) != 0) {
+            Circuit circuit = Circuit.around(state, node);
+            if (circuit.breakers().size() <= MAX_CIRCUIT_BREAKERS) {
+                Stream.of(circuit.breakers(), circuit.disconnectors(), circuit.earthingSwitches())
+                        .forEach(operator.remainingSteps::addAll);
+            }
+        }
+        boolean isShared = operators.stream()
+                .anyMatch(other -> other != operator
+                        && operator.remainingSteps.stream()
+                                .anyMatch(step ->
+                                        other.remainingSteps.contains(step) || other.stepsToUndo.contains(step)));
+        if (isShared) {
+            operator.remainingSteps.clear();
+        }
+    }
+
+    private void completeCommand(Command command, Verdict verdict) {
+        state.setReading(command.device(), command.isClose() ? Reading.CLOSED : Reading.OPEN);
+        state.removeOutstanding(command.device(), "P" + command.device());
+        Overlay readings = point -> PointState.of(state.getReading(point) != Reading.OPEN);
+        for (int section : verdict.affectedSections().toArray()) {
+            model.getSectionNodes(section)
+                    .intStream()
+                    .flatMap(node -> model.getShuntPoints(node).intStream())
+                    .filter(point ->
+                            !model.isSwitch(point) && !state.getReading(point).isUnknown())
+                    .forEach(sensor -> state.setReading(
+                            sensor,
+                            new WhatIf(state, IdIndex.ABSENT)
+                                            .getGraph(View.CONDUCTING)
+                                            .reachesFeature(readings, model.getNode1(sensor), Features.SOURCE)
+                                    ? Reading.LIVE
+                                    : Reading.DEAD));
+        }
+    }
+
+    /** Moves switches and moves them back, which invalidates every cache and leaves the verdicts comparable. */
+    private void changePositions() {
+        for (int count = 0; count < CHANGES_PER_COMMAND; count += 2) {
+            int device = random.nextInt(model.getSwitchCount());
+            Reading reading = state.getReading(device);
+            state.setReading(device, reading == Reading.OPEN ? Reading.CLOSED : Reading.OPEN);
+            state.setReading(device, reading);
+        }
+    }
+
+    private Command createToggle(int device) {
+        return new Command(device, state.getReading(device) == Reading.OPEN ? Action.CLOSE : Action.OPEN, false);
+    }
+
+    private void issuePermit(Command command) {
+        state.putOutstanding(new OutstandingCommand("P" + command.device(), "operator", command, false, false));
+    }
+}

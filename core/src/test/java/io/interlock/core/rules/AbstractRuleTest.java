@@ -1,0 +1,273 @@
+package io.interlock.core.rules;
+
+import static io.interlock.core.model.Position.CLOSED;
+import static io.interlock.core.model.Position.OPEN;
+import static io.interlock.core.rules.ReasonCode.ALREADY_IN_POSITION;
+import static io.interlock.core.rules.ReasonCode.DEVICE_RESERVED;
+import static io.interlock.core.rules.ReasonCode.DISCONNECTOR_CHARGING;
+import static io.interlock.core.rules.ReasonCode.DISCONNECTOR_IN_TRAVEL;
+import static io.interlock.core.rules.ReasonCode.DISCONNECTOR_UNDER_LOAD;
+import static io.interlock.core.rules.ReasonCode.EARTH_BOUNDARY_LOAD;
+import static io.interlock.core.rules.ReasonCode.EARTH_ENERGIZED;
+import static io.interlock.core.rules.ReasonCode.EARTH_NOT_ISOLATED;
+import static io.interlock.core.rules.ReasonCode.EARTH_SPREAD;
+import static io.interlock.core.rules.ReasonCode.ENERGIZE_EARTHED;
+import static io.interlock.core.rules.ReasonCode.LOAD_INTERRUPTION;
+import static io.interlock.core.rules.ReasonCode.NETWORK_SPLIT;
+import static io.interlock.core.rules.ReasonCode.PERMIT_CONFLICT;
+import static io.interlock.core.rules.ReasonCode.POSITION_UNKNOWN;
+import static io.interlock.core.rules.ReasonCode.UNDEFINED_AREA;
+import static io.interlock.core.rules.ReasonCode.UNSYNCHRONIZED_PARALLEL;
+import static io.interlock.core.rules.ReasonCode.VOLTAGE_PRESENT;
+import static io.interlock.core.rules.oracle.TestCommand.closeDevice;
+import static io.interlock.core.rules.oracle.TestCommand.openDevice;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.rules.oracle.Scenario;
+import io.interlock.core.rules.oracle.TestCommand;
+import io.interlock.core.topology.Reading;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The rule examples that both the oracle and the evaluator must pass. In diagrams, [B] is a breaker, /Q/ a disconnector,
+ * (E) an earthing switch, === a line, OO a transformer, G a source, D a load and V a voltage sensor.
+ */
+abstract class AbstractRuleTest {
+    private final TestNetworkBuilder builder = new TestNetworkBuilder();
+    private Scenario scenario;
+
+    abstract Set<ReasonCode> checkCommand(Scenario scenario, TestCommand command);
+
+    @Test
+    void earthsATappedLineOnlyIfEveryEndIsCertainlyIsolated() {
+        scenario = ExampleNetworks.createTappedLine();
+        assertCodes(closeDevice("E"));
+        scenario.setReading("Q3", Reading.CLOSED);
+        assertCodes(closeDevice("E"), EARTH_NOT_ISOLATED);
+        scenario.setReading("Q3", Reading.STALE);
+        assertCodes(closeDevice("E"), EARTH_NOT_ISOLATED);
+        scenario.setReading("B3", Reading.STALE);
+        assertCodes(closeDevice("E"), EARTH_NOT_ISOLATED, EARTH_ENERGIZED);
+    }
+
+    @Test
+    void keepsAnEarthedLineIsolated() {
+        scenario = ExampleNetworks.createTappedLine().setReading("E", Reading.CLOSED);
+        assertCodes(closeDevice("B1"));
+        assertCodes(closeDevice("Q1"), EARTH_NOT_ISOLATED);
+        assertCodes(closeDevice("Q2"), EARTH_NOT_ISOLATED);
+        scenario.setReading("Q1", Reading.CLOSED);
+        assertCodes(closeDevice("B1"), ENERGIZE_EARTHED);
+    }
+
+    @Test
+    void refusesTheSecondOfEarthingAndReconnecting() {
+        scenario = ExampleNetworks.createTappedLine().addPermit(closeDevice("E"));
+        assertCodes(closeDevice("Q3"), EARTH_NOT_ISOLATED, PERMIT_CONFLICT);
+        scenario = ExampleNetworks.createTappedLine().addPermit(closeDevice("Q3"));
+        assertCodes(closeDevice("E"), EARTH_NOT_ISOLATED, PERMIT_CONFLICT);
+    }
+
+    @Test
+    void treatsALiveOrUnknownSensorAsASource() {
+        for (Reading reading : Set.of(Reading.LIVE, Reading.BAD_QUALITY)) {
+            scenario = ExampleNetworks.createTappedLine().setReading("V", reading);
+            assertCodes(closeDevice("E"), VOLTAGE_PRESENT, EARTH_ENERGIZED, EARTH_NOT_ISOLATED);
+        }
+    }
+
+    @Test
+    void protectsAPermitThatABadReadingMadePossiblyUnsafe() {
+        scenario = ExampleNetworks.createTappedLine()
+                .addPermit(closeDevice("E"))
+                .setMode(ENERGIZE_EARTHED, RuleMode.DO_NOT_CHECK);
+        scenario.setReading("Q1", Reading.STALE)
+                .setReading("V", Reading.STALE)
+                .setMode(UNSYNCHRONIZED_PARALLEL, RuleMode.DO_NOT_CHECK);
+        assertCodes(closeDevice("B1"), DISCONNECTOR_IN_TRAVEL, PERMIT_CONFLICT);
+        assertCodes(closeDevice("B3"));
+    }
+
+    @Test
+    void refusesForTheStateOfTheDeviceItself() {
+        scenario =
+                ExampleNetworks.createTappedLine().addPermit(closeDevice("B1")).setReading("B2", Reading.FAULTY);
+        assertCodes(closeDevice("B1"), DEVICE_RESERVED);
+        assertCodes(openDevice("B3"), ALREADY_IN_POSITION);
+        assertCodes(closeDevice("B2"), POSITION_UNKNOWN);
+        assertCodes(openDevice("B2"));
+    }
+
+    // G --[B]-- hv OO lv --(E)
+    @Test
+    void looksForAnEarthThroughATransformer() {
+        buildScenario(builder.addSource("G", "bus")
+                .addBreaker("B", "bus", "hv", OPEN)
+                .addTransformer("T", "hv", "lv")
+                .addEarthingSwitch("E", "lv", CLOSED));
+        assertCodes(closeDevice("B"), ENERGIZE_EARTHED);
+    }
+
+    // G --/Q/-- feeder --+-- D
+    //                   (E)
+    @Test
+    void appliesTheBoundaryRuleToAnInseparableLoad() {
+        buildScenario(builder.addSource("G", "bus")
+                .addDisconnector("Q", "bus", "feeder", OPEN)
+                .addLoad("D", "feeder")
+                .addEarthingSwitch("E", "feeder", OPEN));
+        assertCodes(closeDevice("E"), EARTH_BOUNDARY_LOAD);
+    }
+
+    @Test
+    void refusesTheSecondOfTwoTiesBetweenIslands() {
+        scenario = ExampleNetworks.createTie(null);
+        assertCodes(closeDevice("B2"));
+        scenario.addPermit(closeDevice("B1"));
+        assertCodes(closeDevice("B2"), UNSYNCHRONIZED_PARALLEL, PERMIT_CONFLICT);
+    }
+
+    @Test
+    void acceptsSynchronizingOnlyOnASynchroCheckBreaker() {
+        scenario = ExampleNetworks.createTie(null).setReading("B1", Reading.CLOSED);
+        assertCodes(closeDevice("B2"), UNSYNCHRONIZED_PARALLEL);
+        assertCodes(new TestCommand("B2", true, true));
+        scenario = ExampleNetworks.createTie(null).setReading("B2", Reading.CLOSED);
+        assertCodes(new TestCommand("B1", true, true), UNSYNCHRONIZED_PARALLEL);
+    }
+
+    @Test
+    void treatsInfeedsOfOneExternalNetworkAsSynchronous() {
+        scenario = ExampleNetworks.createTie("north").setReading("B1", Reading.CLOSED);
+        assertCodes(closeDevice("B2"));
+        scenario.setReading("B2", Reading.CLOSED);
+        assertCodes(openDevice("B2"));
+    }
+
+    @Test
+    void reportsASplitOnlyIfItHoldsForEveryUnknownReading() {
+        scenario =
+                ExampleNetworks.createTie(null).setReading("B1", Reading.CLOSED).setReading("B2", Reading.CLOSED);
+        assertCodes(openDevice("B2"), NETWORK_SPLIT);
+        scenario.setReading("B1", Reading.STALE);
+        assertCodes(openDevice("B2"));
+    }
+
+    //             +--[X]--+
+    // G1 --[U1]-- a       b --[U2]-- G2
+    //             +--[B]--+
+    @Test
+    void findsADangerThatExistsOnlyInAMixedWorld() {
+        buildScenario(builder.addSource("G1", "g1")
+                .addSource("G2", "g2")
+                .addBreaker("U1", "g1", "a", CLOSED)
+                .addBreaker("U2", "g2", "b", CLOSED)
+                .addBreaker("X", "a", "b", CLOSED)
+                .addBreaker("B", "a", "b", OPEN));
+        scenario.setReading("U1", Reading.STALE).setReading("U2", Reading.STALE).setReading("X", Reading.STALE);
+        assertCodes(closeDevice("B"), UNSYNCHRONIZED_PARALLEL);
+    }
+
+    //            +--[U1]-- a
+    // G --[U0]-- c        [B]
+    //            +--[U2]-- b
+    @Test
+    void permitsACloseWhoseSidesCanOnlyBeSuppliedThroughOneNode() {
+        buildScenario(builder.addSource("G", "g")
+                .addBreaker("U0", "g", "c", CLOSED)
+                .addBreaker("U1", "c", "a", CLOSED)
+                .addBreaker("U2", "c", "b", CLOSED)
+                .addBreaker("B", "a", "b", OPEN));
+        scenario.setReading("U0", Reading.STALE).setReading("U1", Reading.STALE).setReading("U2", Reading.STALE);
+        assertCodes(closeDevice("B"));
+    }
+
+    // G1 --[B]-- bus --+-- G2      G1 and G2 belong to one external network.
+    //                 (E)
+    @Test
+    void excusesAnUnknownEarthOnAnEvidentlyLiveSide() {
+        buildScenario(builder.addSource("G1", "g1", "north")
+                .addSource("G2", "bus", "north")
+                .addBreaker("B", "g1", "bus", OPEN)
+                .addEarthingSwitch("E", "bus", OPEN));
+        scenario.setReading("E", Reading.STALE);
+        assertCodes(closeDevice("B"));
+        scenario.setReading("E", Reading.CLOSED);
+        assertCodes(closeDevice("B"), ENERGIZE_EARTHED);
+    }
+
+    @Test
+    void transfersABayOnlyOverAClosedCoupler() {
+        scenario = ExampleNetworks.createDoubleBusbar();
+        assertCodes(closeDevice("Q2"));
+        assertCodes(openDevice("Q1"), DISCONNECTOR_UNDER_LOAD);
+        scenario.setReading("BC", Reading.BAD_QUALITY);
+        assertCodes(closeDevice("Q2"), DISCONNECTOR_UNDER_LOAD);
+    }
+
+    @Test
+    void keepsTheCouplerClosedWhileAPermitReliesOnIt() {
+        scenario = ExampleNetworks.createDoubleBusbar().addPermit(closeDevice("Q2"));
+        assertCodes(openDevice("BC"), LOAD_INTERRUPTION, PERMIT_CONFLICT);
+    }
+
+    @Test
+    void doesNotLoadADisconnectorInTravel() {
+        scenario = ExampleNetworks.createDoubleBusbar().setReading("B", Reading.OPEN);
+        assertCodes(closeDevice("B"));
+        scenario.setReading("Q1", Reading.INTERMEDIATE);
+        assertCodes(closeDevice("B"), DISCONNECTOR_IN_TRAVEL);
+    }
+
+    // G -- bus --/Q/-- a === b --[B]-- bus
+    @Test
+    void distinguishesChargingCurrentFromLoopCurrent() {
+        buildScenario(builder.addSource("G", "bus")
+                .addDisconnector("Q", "bus", "a", OPEN)
+                .addLine("L", "a", "b")
+                .addBreaker("B", "b", "bus", OPEN));
+        assertCodes(closeDevice("Q"), DISCONNECTOR_CHARGING);
+        scenario.setReading("B", Reading.CLOSED);
+        assertCodes(closeDevice("Q"), DISCONNECTOR_UNDER_LOAD);
+    }
+
+    //     +--[B1]--+
+    // G --+        +-- D
+    //     +--[B2]--+
+    @Test
+    void countsOutstandingOpeningsButNotUnknownReadingsAgainstSupply() {
+        buildScenario(builder.addSource("G", "a")
+                .addLoad("D", "b")
+                .addBreaker("B1", "a", "b", CLOSED)
+                .addBreaker("B2", "a", "b", CLOSED));
+        scenario.setReading("B1", Reading.STALE);
+        assertCodes(openDevice("B2"));
+        scenario.setReading("B1", Reading.CLOSED).addPermit(openDevice("B1"));
+        assertCodes(openDevice("B2"), LOAD_INTERRUPTION);
+        scenario.setMode(LOAD_INTERRUPTION, RuleMode.LOCKED);
+        assertCodes(openDevice("B2"), LOAD_INTERRUPTION, PERMIT_CONFLICT);
+        scenario.setMode(LOAD_INTERRUPTION, RuleMode.DO_NOT_CHECK);
+        assertCodes(openDevice("B2"));
+    }
+
+    // (E)-- a --[B]-- b
+    @Test
+    void appliesTheOptionalRulesOnlyWhenEnabled() {
+        buildScenario(builder.addEarthingSwitch("E", "a", CLOSED).addBreaker("B", "a", "b", OPEN));
+        assertCodes(closeDevice("B"));
+        scenario.setMode(EARTH_SPREAD, RuleMode.LOCKED).setMode(UNDEFINED_AREA, RuleMode.OVERRIDABLE);
+        assertCodes(closeDevice("B"), EARTH_SPREAD);
+        scenario.setReading("E", Reading.STALE);
+        assertCodes(closeDevice("B"), EARTH_SPREAD, UNDEFINED_AREA);
+    }
+
+    private void buildScenario(TestNetworkBuilder network) {
+        scenario = new Scenario(network.buildDefinition());
+    }
+
+    private void assertCodes(TestCommand command, ReasonCode... expected) {
+        assertThat(checkCommand(scenario, command)).as("%s", command).containsExactlyInAnyOrder(expected);
+    }
+}

@@ -1,0 +1,15 @@
+package io.interlock.core.rules;
+
+import io.interlock.core.rules.oracle.Scenario;
+import io.interlock.core.rules.oracle.TestCommand;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+class EvaluatorRuleTest extends AbstractRuleTest {
+    @Override
+    Set<ReasonCode> checkCommand(Scenario scenario, TestCommand command) {
+        return scenario.checkCommand(command).reasons().stream()
+                .map(Reason::code)
+                .collect(Collectors.toSet());
+    }
+}

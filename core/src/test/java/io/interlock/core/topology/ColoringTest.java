@@ -1,0 +1,75 @@
+package io.interlock.core.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.rules.oracle.Scenario;
+import io.interlock.core.rules.oracle.TestCommand;
+import io.interlock.core.topology.search.LocalColoring;
+import io.interlock.core.topology.search.WhatIf;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Compares local searches with the full coloring on networks too large for the oracle. */
+class ColoringTest {
+    @Test
+    void localColorsEqualTheFullColoringWhileReadingsChange() {
+        TopologyState state = new Scenario(GridGenerator.generate(60, 1)).getState();
+        GridModel model = state.getModel();
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 12; round++) {
+            for (int count = 0; count < 60; count++) {
+                int device = random.nextInt(model.getSwitchCount());
+                // Earths appear only in later rounds, so that earlier searches for one exhaust the possible graph.
+                if (round > 7 || model.getNode2(device) != IdIndex.ABSENT) {
+                    state.setReading(
+                            device,
+                            count % 4 > 0 ? Reading.STALE : random.nextBoolean() ? Reading.OPEN : Reading.CLOSED);
+                }
+            }
+            Coloring expected = Coloring.colorGrid(state);
+            LocalColoring local =
+                    new LocalColoring(new WhatIf(state, IdIndex.ABSENT).getGraph(View.CONDUCTING), Overlay.EMPTY);
+            for (int node = 0; node < model.getNodes().size(); node++) {
+                assertThat(local.deriveColor(node)).isEqualTo(expected.deriveColor(node));
+            }
+        }
+    }
+
+    @Test
+    void previewsALargeChangeAndLeavesTheStateUnchanged() {
+        TestNetworkBuilder builder = new TestNetworkBuilder().addSource("G", "n0");
+        for (int index = 0; index < 600; index++) {
+            builder.selectStation("S" + index / 10)
+                    .addBreaker("B" + index, "n" + index, "n" + (index + 1), Position.CLOSED);
+        }
+        Scenario scenario = new Scenario(
+                        builder.addLoad("D", "n600").addSensor("V", "n600").buildDefinition())
+                .setReading("V", Reading.LIVE);
+        Preview preview = scenario.createChecker()
+                .previewCommand(TestCommand.openDevice("B0").toCommand(scenario.getModel()));
+        assertThat(preview.loadsLost()).containsExactly("D");
+        assertThat(preview.colorChanges())
+                .hasSize(600)
+                .extracting(ColorChange::after)
+                .containsOnly(new SectionColor(Color.DEAD, Certainty.CERTAIN));
+        assertThat(Coloring.colorGrid(scenario.getState()).getIsland(600)).isZero();
+    }
+
+    @Test
+    void keepsACopyIndependentOfItsOriginal() {
+        Scenario scenario = new Scenario(new TestNetworkBuilder()
+                .addSource("G1", "a")
+                .addSource("G2", "b")
+                .addBreaker("B", "a", "b", Position.OPEN)
+                .buildDefinition());
+        TopologyState copy = scenario.getState().copy();
+        scenario.setReading("B", Reading.CLOSED);
+        assertThat(Coloring.colorGrid(scenario.getState()).getIslandCount()).isEqualTo(1);
+        assertThat(Coloring.colorGrid(copy).getIslandCount()).isEqualTo(2);
+    }
+}
