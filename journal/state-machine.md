@@ -41,7 +41,7 @@ A snapshot that bridges a gap changes every section version of its station. Afte
 slightly ahead of the other gateway's reports, which would void the station's permits for nothing. So a gap is left to the
 other gateway while that one is linked and the readings are at most 750 ms old.
 
-`VoidingRateTest` (420 stations; 20 random changes and a repeated snapshot between each permit and its dispatch): 5 of 2,000
+`VoidingRateTest` (420 stations; 20 random changes and a repeated snapshot between each permit and its dispatch): 7 of 2,000
 permits were voided, none of them without a change in the same or an adjacent station. It does not cover gateway failover.
 
 ## Holds
@@ -65,7 +65,7 @@ switch that it had just closed, and so visited the whole island: 89 to 122 ms fo
 flood. Excluding the switch gave 11 to 23 ms (69 to 168 ms at 4,200 stations, from about 800).
 
 Plans are heuristics, but each step is added only if the checker permits it. `PlannerTest` runs them against an independent
-physical model: 192 of 200 lines, 77 of 78 transformers and 73 of 103 busbars have a plan, without an accident, and each
+physical model: 192 of 200 lines, 57 of 60 transformers and 74 of 112 busbars have a plan, without an accident, and each
 that was in service returns to its exact positions. A supply rule prevents all the others.
 
 The French grid showed three mistakes that the generated grid hid. Restoration opened the breakers at all ends when one

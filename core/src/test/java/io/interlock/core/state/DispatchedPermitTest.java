@@ -21,6 +21,7 @@ import io.interlock.core.rules.RuleMode;
 import io.interlock.core.rules.RuleModes;
 import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.PointValue;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,21 @@ class DispatchedPermitTest {
         interlock.reportStatus("A", dispatch.permitId(), CommandStatus.ACKNOWLEDGED);
         interlock.advanceTime(100);
         assertThat(interlock.getPermitState(dispatch)).isEqualTo(PermitState.COMPLETED);
+    }
+
+    @Test
+    void completesPermitsInTheSameOrderAfterLoadingASnapshot() {
+        Decision issuedFirst = interlock.requestPermit("alice", "tie1", CLOSE);
+        List<Decision> dispatches =
+                List.of(interlock.requestAndDispatch("extension", CLOSE), interlock.dispatchPermit(issuedFirst));
+        interlock.reloadFollower();
+        for (Decision dispatch : dispatches) {
+            interlock.changePoint(dispatch.device(), PointValue.CLOSED);
+            interlock.reportStatus("A", dispatch.permitId(), CommandStatus.ACKNOWLEDGED);
+        }
+        // One watermark completes both, and TestInterlock compares the events of leader and follower.
+        interlock.advanceTime(100);
+        assertThat(dispatches).extracting(interlock::getPermitState).containsOnly(PermitState.COMPLETED);
     }
 
     @Test

@@ -230,6 +230,8 @@ public final class PermitTable {
                 devices.rem(command.device());
             } else {
                 devices.add(command.device());
+                // The order determines that of events, and a snapshot does not store the order of dispatch.
+                devices.sort(null);
             }
             devicesInField.put(station, devices);
         }
