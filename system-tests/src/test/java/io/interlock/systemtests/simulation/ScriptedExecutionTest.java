@@ -19,6 +19,7 @@ import io.interlock.protocol.simulator.ControlMessages.Indication;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
+import io.interlock.replication.ReplicatedLogs;
 import io.interlock.simulator.recording.FieldEvent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -227,6 +228,28 @@ class ScriptedExecutionTest {
         assertThat(cluster.log.listChanges(Decision.class))
                 .extracting(Decision::decisionId)
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void forcedRecoveryStartsANewIncarnationThatEmptyReplicasJoin() {
+        Decision permitted = submitClose("A.SPARE", false);
+        SimulatedReplica survivor = group.getFollowers().getFirst();
+        cluster.runForMs(5_000);
+
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        group.getReplicas().stream()
+                .filter(replica -> !replica.equals(survivor))
+                .forEach(SimulatedReplica::wipeDisk);
+        ReplicatedLogs.forceRecovery(survivor.getLogStorage(), SimulatedReplicaGroup.INCARNATION + 1);
+        group.getReplicas().forEach(SimulatedReplica::start);
+        cluster.waitUntilHealthy();
+
+        assertThat(cluster.log.getState().getIncarnation()).isEqualTo(SimulatedReplicaGroup.INCARNATION + 1);
+        assertRefused(dispatchPermit(permitted.permitId()), ReasonCode.PERMIT_EXPIRED);
+        assertThat(group.getReplicas())
+                .allSatisfy(replica -> assertThat(
+                                group.awaitResult(replica.getService().findDecision(permitted.decisionId())))
+                        .contains(permitted));
     }
 
     @Test

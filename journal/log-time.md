@@ -1,0 +1,25 @@
+# Log time across a change of leader
+
+## Problem
+
+A permit lasts 30 s and a reading 2 s, in real time. A new leader does not know how long ago the last entry was written.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Continue from the last logged time | Unsafe. Planted in the simulation, it failed 19 of 40 seeds, for example with readings older than 2 s. |
+| Use wall clocks | Not built: a clock step extends permits. |
+| Always jump 31 s | Safe, but every failover expires all permits and makes every station unknown. Kept as the fallback. |
+| Continue from an upper bound known from round trips | Chosen. In the scripted test, two failovers and a gateway kill expire no permit and no reading. |
+
+## Details
+
+- The bound exceeds the old clock by the probe's one-way delay, 2 ms of rounding and 0.1% of the sample's age.
+- Using only the newest sample is wrong: a probe that waits 1.8 s in a paused leader gives a bound 1.8 s too high, and a failover
+  then turns stations stale. The tightest sample of the last 500 ms is kept.
+- Only a bound of the last logged term counts. A leader that commits and dies within one round trip therefore causes a jump.
+- A forwarded request carries its deadline in log time. One that TCP held through a partition is dropped instead of dispatched
+  long after its client gave up.
+- The same bound gives the age of a follower's state, which drives readiness and the immediate 503. The time since the last
+  commit would not do: a lagging follower applies old entries continuously.

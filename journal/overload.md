@@ -1,0 +1,28 @@
+# Overload
+
+## Problem
+
+One account may carry the whole legitimate load, so a per-user rate limit would be either useless or wrong. Yet a flooding
+user must not delay the others.
+
+## Design
+
+The limits are on pending requests instead of rates, and the leader serves users round-robin. At most 512 entries are
+uncommitted, so that a backlog stays in the fair queue, where a later request can pass it. In `ReplicaServiceTest`, another
+user's command and the flooder's own breaker opening are both answered before 100 of 2,048 earlier requests.
+
+## What the first version got wrong
+
+It had only count limits and the 2 s deadline. At 1,000 commands/s on a saturated machine, 160 of 9,100 failures were 429 and
+most of the others 503. The cause was not isolated. Two candidates were changed together, so their separate gains are unknown:
+
+- The queue's length was bounded, but not its delay. A request that waited 200 ms behind a backlog is now shed.
+- Followers verified every decision, which costs as much as deciding. A follower that falls 1 s behind answers 503.
+  Verification now gets a quarter of the state thread's time.
+
+Afterwards, at 2,000 commands/s (about twice what the machine could decide at the time), every failure was a 429, no dispatch
+failed, and followers verified 32% of the decisions. Client latency was still seconds (p50 2.7 s, retries included): the leader
+shed 4,900 attempts/s, so the clients' retries more than tripled the offered load.
+
+The router never resends on a timer, for the same reason. A forwarded request that is lost while the leader stays the same
+therefore waits for the client's retry or its deadline.
