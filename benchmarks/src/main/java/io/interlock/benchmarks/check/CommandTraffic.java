@@ -1,6 +1,5 @@
 package io.interlock.benchmarks.check;
 
-import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.CommandChecker;
@@ -58,7 +57,7 @@ public final class CommandTraffic {
         devices = new SkewedDevices(model, random);
         CommandChecker checker = new CommandChecker(state, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
         for (int count = 0; count < standingPermitCount; ) {
-            Command command = createToggle(random.nextInt(model.getSwitchCount()));
+            Command command = Grids.createToggle(state, random.nextInt(model.getSwitchCount()));
             if (checker.checkCommand(command).reasons().isEmpty()) {
                 issuePermit(command);
                 count++;
@@ -82,14 +81,15 @@ public final class CommandTraffic {
             changePositions();
         }
         if (random.nextInt(10) == 0) {
-            var unused = check.apply(createToggle(devices.drawDevice()));
+            var unused = check.apply(Grids.createToggle(state, devices.drawDevice()));
             return;
         }
         while (operator.remainingSteps.isEmpty() && operator.stepsToUndo.isEmpty()) {
             planOutage(operator);
         }
         boolean isRestoring = operator.remainingSteps.isEmpty();
-        Command command = createToggle(isRestoring ? operator.stepsToUndo.pop() : operator.remainingSteps.pop());
+        Command command =
+                Grids.createToggle(state, isRestoring ? operator.stepsToUndo.pop() : operator.remainingSteps.pop());
         Verdict verdict = check.apply(command);
         if (verdict.reasons().isEmpty()) {
             issuePermit(command);
@@ -153,10 +153,6 @@ public final class CommandTraffic {
             state.setReading(device, reading == Reading.OPEN ? Reading.CLOSED : Reading.OPEN);
             state.setReading(device, reading);
         }
-    }
-
-    private Command createToggle(int device) {
-        return new Command(device, state.getReading(device) == Reading.OPEN ? Action.CLOSE : Action.OPEN, false);
     }
 
     private void issuePermit(Command command) {

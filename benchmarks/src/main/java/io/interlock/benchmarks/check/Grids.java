@@ -1,9 +1,11 @@
 package io.interlock.benchmarks.check;
 
 import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.topology.Coloring;
+import io.interlock.core.topology.Command;
 import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.protocol.codec.ModelFiles;
@@ -33,6 +35,10 @@ public final class Grids {
         }
         updateSensors(state);
         return state;
+    }
+
+    public static Command createToggle(TopologyState state, int device) {
+        return new Command(device, state.getReading(device) == Reading.OPEN ? Action.CLOSE : Action.OPEN, false);
     }
 
     /** Makes each sensor read what the switch positions imply. */
