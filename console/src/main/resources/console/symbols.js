@@ -24,7 +24,7 @@ const SHAPES = {
     paths: { fixed: "M0 0H3", ...BLADE },
   },
   EARTHING_SWITCH: {
-    center: 19,
+    center: 22,
     paths: {
       fixed: "M0 0H9M9 -4V4",
       "if-open earth": "M25 0L11 -8",

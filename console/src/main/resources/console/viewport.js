@@ -1,7 +1,7 @@
 // Zooms an SVG element with the wheel, and pans it by dragging.
 
 const MIN_VIEW_WIDTH = 300;
-const MIN_FITTED_WIDTH = 1000;
+const MIN_FITTED_WIDTH = 1100;
 const MARGIN = 16;
 const DRAG_THRESHOLD_PIXELS = 4;
 

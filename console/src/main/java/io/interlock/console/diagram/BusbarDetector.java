@@ -6,13 +6,25 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
-/** Infers the busbars of a switchyard from its topology, because the model does not mark them. */
+/** Finds the busbars of a switchyard by their names or, if it has no such names, by its topology. */
 final class BusbarDetector {
     private BusbarDetector() {}
 
     /** Returns at least one vertex, in the order of their names. */
     static Set<Vertex> findBusbars(List<Vertex> switchyard) {
+        Set<Vertex> named = switchyard.stream()
+                .filter(vertex -> Names.isBusbarName(vertex.name))
+                .collect(Collectors.toSet());
+        Set<Vertex> busbars = named.isEmpty() ? inferBusbars(switchyard) : named;
+        return new LinkedHashSet<>(switchyard.stream()
+                .filter(busbars::contains)
+                .sorted(Comparator.comparing(vertex -> vertex.name))
+                .toList());
+    }
+
+    private static Set<Vertex> inferBusbars(List<Vertex> switchyard) {
         List<Vertex> candidates = switchyard.stream()
                 .sorted(Comparator.comparing(BusbarDetector::resemblesBusSelector)
                         .thenComparingInt(vertex -> -vertex.edges.size()))
@@ -29,10 +41,7 @@ final class BusbarDetector {
                             .thenComparing(vertex -> vertex.terminals.size() != 1))
                     .orElseThrow());
         }
-        return new LinkedHashSet<>(switchyard.stream()
-                .filter(busbars::contains)
-                .sorted(Comparator.comparing(vertex -> vertex.name))
-                .toList());
+        return busbars;
     }
 
     private static boolean isBusbar(Vertex vertex, Set<Vertex> busbars) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * and bus-section switches in line with their busbars.
  */
 final class BusbarLayout {
-    private static final int ROW_PITCH = 28;
+    private static final int ROW_PITCH = 34;
     private static final int BAY_CLEARANCE = 18;
     private static final int LABEL_OVERHANG = 52;
     private static final int END_OVERHANG = 20;

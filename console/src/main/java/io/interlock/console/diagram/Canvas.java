@@ -101,7 +101,7 @@ final class Canvas {
         int labelY = y + direction.dy * (TERMINAL_LENGTH + LINE_HEIGHT + 3) - 2;
         addLabel(Names.abbreviate(terminal.label(), maxLength), x, labelY, LabelStyle.FEEDER);
         addLabel(
-                Names.abbreviate(terminal.detail(), maxLength * 5 / 4),
+                Names.abbreviate(terminal.detail(), maxLength * 7 / 5),
                 x,
                 labelY + LINE_HEIGHT,
                 LabelStyle.FEEDER_DETAIL);

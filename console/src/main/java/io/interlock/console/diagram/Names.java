@@ -1,6 +1,7 @@
 package io.interlock.console.diagram;
 
 import java.math.BigDecimal;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -35,6 +36,11 @@ final class Names {
         String remainder = text.replaceFirst("(^|[-_ ]++)" + Pattern.quote(word) + "(?=$|[-_ ])", "")
                 .replaceFirst("^[-_ ]+", "");
         return remainder.isEmpty() ? text : remainder;
+    }
+
+    /** The importers and the generator name a busbar's node in this way. */
+    static boolean isBusbarName(String name) {
+        return name.toLowerCase(Locale.ROOT).startsWith("busbar");
     }
 
     static String formatVoltage(double nominalKv) {

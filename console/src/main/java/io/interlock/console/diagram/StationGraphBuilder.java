@@ -46,7 +46,12 @@ final class StationGraphBuilder {
     private void joinLocalEnds(Branch line) {
         int[] ends = Arrays.stream(getEnds(line)).filter(this::isLocal).toArray();
         for (int end : ends) {
-            parents[findRoot(end) - firstNode] = findRoot(ends[0]);
+            int first = findRoot(ends[0]);
+            int second = findRoot(end);
+            // The root gives the vertex its name.
+            int root = Names.isBusbarName(model.getNodes().getName(second)) ? second : first;
+            parents[first - firstNode] = root;
+            parents[second - firstNode] = root;
         }
     }
 

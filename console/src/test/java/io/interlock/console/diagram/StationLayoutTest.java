@@ -1,5 +1,6 @@
 package io.interlock.console.diagram;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.console.diagram.StationDiagram.Symbol;
@@ -10,6 +11,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.protocol.codec.Json;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -38,8 +40,10 @@ class StationLayoutTest {
 
     @Test
     void infersExactlyTheBusbarsOfGeneratedStations() {
+        String renamed = Json.format(GENERATED.getDefinition()).replace("busbar ", "");
+        GridModel unnamed = GridModel.compile(Json.read(renamed.getBytes(UTF_8), ModelDefinition.class));
         Stream<String> drawn = IntStream.range(0, GENERATED.getStations().size())
-                .mapToObj(station -> StationLayout.drawStation(GENERATED, "", station))
+                .mapToObj(station -> StationLayout.drawStation(unnamed, "", station))
                 .flatMap(diagram -> diagram.wires().stream())
                 .filter(Wire::busbar)
                 .map(Wire::node);

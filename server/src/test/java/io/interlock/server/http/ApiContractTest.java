@@ -178,7 +178,7 @@ class ApiContractTest {
         assertThat(names).isNotEmpty();
         assertThat(replica.sendRequest("GET", "/metrics", "", "").body())
                 .contains(names)
-                .contains("interlock_refusals_total{reason=\"POSITION_UNKNOWN\"}");
+                .containsPattern("interlock_refusals_total.reason=\"POSITION_UNKNOWN\". [1-9]");
     }
 
     private static JsonNode callOperation(String method, String path, String pathParameter, String token, String body) {

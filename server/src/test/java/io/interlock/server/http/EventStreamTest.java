@@ -3,6 +3,7 @@ package io.interlock.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.interlock.core.api.Tokens;
 import io.interlock.core.model.Position;
 import io.interlock.protocol.codec.Json;
 import java.nio.file.Path;
@@ -99,6 +100,21 @@ class EventStreamTest {
             assertThat(readEvent(lines, "colors").get("sections").fieldNames())
                     .toIterable()
                     .contains("bus", "n3");
+        }
+    }
+
+    @Test
+    void endsWhenItsTokenIsRevoked() {
+        String request = "{'label':'l','tokenHash':'" + Tokens.hashToken("temporary") + "'}";
+        String tokenId = replica.requestJson("POST", "/v1/tokens", "operator", request)
+                .get("id")
+                .asText();
+        try (Stream<String> stream = replica.streamLines(replica.createRequest("/v1/events", "temporary"))) {
+            Iterator<String> lines = stream.iterator();
+            readEvent(lines, "heartbeat");
+            replica.requestJson("DELETE", "/v1/tokens/" + tokenId, "operator", "");
+            submitCommand("after-revocation");
+            lines.forEachRemaining(line -> assertThat(line).doesNotContain("after-revocation"));
         }
     }
 

@@ -12,17 +12,12 @@ import io.interlock.replica.ReplicaStatus;
 import io.interlock.replica.ServiceException;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.ProblemException;
-import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerResponse;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +43,7 @@ public final class EventHub implements AutoCloseable {
     /**
      * Ends each round.
      *
-     * @param elapsedMs the events so far include everything committed up to this long after the request was received
+     * @param elapsedMs the published state was current this long after the request was received
      */
     private record Heartbeat(
             long networkVersion,
@@ -57,22 +52,6 @@ public final class EventHub implements AutoCloseable {
             long pendingOverrideCount,
             long inDoubtCount,
             ReplicaStatus replica) {}
-
-    private static final class Subscriber {
-        final long startNs = System.nanoTime();
-        final HttpServerResponse response;
-        final Set<EventType> types;
-        final String station;
-        long cursor;
-        long lastRound = -1;
-        volatile boolean isWritePending;
-
-        Subscriber(HttpServerResponse response, Set<EventType> types, String station) {
-            this.response = response;
-            this.types = types;
-            this.station = station;
-        }
-    }
 
     private final ReplicaService service;
     private final BlockingQueue<Subscriber> subscribers = new ArrayBlockingQueue<>(MAX_SUBSCRIBERS);
@@ -98,7 +77,7 @@ public final class EventHub implements AutoCloseable {
             exchange.parameters().put("after", lastEventId);
         }
         Long after = exchange.parseParameter("after", "an event id", Long::valueOf);
-        Subscriber subscriber = createSubscriber(exchange);
+        Subscriber subscriber = new Subscriber(exchange);
         return service.queryState(Consistency.LINEARIZABLE, state -> validateSubscription(state, subscriber, after))
                 .thenCompose(version -> service.queryArchive(Archive::getLastVersion))
                 .thenAccept(lastVersion -> addSubscriber(subscriber, requireNonNullElse(after, lastVersion)));
@@ -107,17 +86,6 @@ public final class EventHub implements AutoCloseable {
     @Override
     public void close() {
         thread.interrupt();
-    }
-
-    private static Subscriber createSubscriber(Exchange exchange) {
-        String expected = "a list of " + Arrays.toString(EventType.values()).toLowerCase(Locale.ROOT);
-        Set<EventType> types = requireNonNullElse(
-                exchange.parseParameter("types", expected, EventType::parseList), EventType.getDefaults());
-        if (exchange.findParameter("station") != null) {
-            types.add(EventType.STATION);
-        }
-        String station = types.contains(EventType.STATION) ? exchange.getParameter("station") : "";
-        return new Subscriber(exchange.request().response(), types, station);
     }
 
     private static long validateSubscription(InterlockState state, Subscriber subscriber, @Nullable Long after) {
@@ -137,7 +105,7 @@ public final class EventHub implements AutoCloseable {
             throw new ProblemException(429, "This replica already has " + MAX_SUBSCRIBERS + " event streams");
         }
         subscriber.response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, MEDIA_TYPE);
-        writeEvents(subscriber, Buffer.buffer("id: " + cursor + "\n\n")).onSuccess(ignored -> wakeUps.release());
+        subscriber.writeEvents(Buffer.buffer("id: " + cursor + "\n\n")).onSuccess(ignored -> wakeUps.release());
     }
 
     private void runRounds() {
@@ -193,7 +161,8 @@ public final class EventHub implements AutoCloseable {
                         .get();
                 batches.put(cursor, batch);
             }
-            if (subscriber.types.contains(EventType.STATION) && !view.hasStation(subscriber.station)) {
+            if (!subscriber.checkAuthorization()
+                    || (subscriber.types.contains(EventType.STATION) && !view.hasStation(subscriber.station))) {
                 subscriber.response.end();
             } else {
                 publishTo(subscriber, batch, frame, createHeartbeat(view, startNs - subscriber.startNs));
@@ -224,14 +193,7 @@ public final class EventHub implements AutoCloseable {
         }
         subscriber.cursor = batch.lastVersion();
         subscriber.lastRound = round;
-        writeEvents(
-                subscriber,
-                logged.appendString("id: " + subscriber.cursor + "\n")
-                        .appendBuffer(EventType.HEARTBEAT.encodeEvent(heartbeat)));
-    }
-
-    private static Future<Void> writeEvents(Subscriber subscriber, Buffer events) {
-        subscriber.isWritePending = true;
-        return subscriber.response.write(events).andThen(result -> subscriber.isWritePending = false);
+        subscriber.writeEvents(logged.appendString("id: " + subscriber.cursor + "\n")
+                .appendBuffer(EventType.HEARTBEAT.encodeEvent(heartbeat)));
     }
 }

@@ -12,7 +12,9 @@ import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the path and query parameters
  * @param user null on a public route
+ * @param authorizer checks the credentials again, for a response that lasts
  */
 public record Exchange(
         HttpServerRequest request,
         Map<String, String> parameters,
         @Nullable User user,
+        Supplier<CompletableFuture<?>> authorizer,
         Buffer body) {
     public User getUser() {
         return requireNonNull(user);

@@ -1,12 +1,17 @@
 package io.interlock.server.http.routing;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
 import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.ReasonCode;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The latency of each route, and the outcomes of the decisions that this replica returned. */
@@ -15,11 +20,17 @@ final class HttpMetrics {
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
-    private final MeterRegistry registry;
+    private final List<Counter> decisionsByOutcome;
+    private final List<Counter> refusalsByReason;
     private final MeterProvider<Timer> latencies;
 
     HttpMetrics(MeterRegistry registry) {
-        this.registry = registry;
+        decisionsByOutcome = Stream.of(Outcome.values())
+                .map(outcome -> registry.counter("interlock.decisions", "outcome", outcome.name()))
+                .toList();
+        refusalsByReason = Stream.of(ReasonCode.values())
+                .map(code -> registry.counter("interlock.refusals", "reason", code.name()))
+                .toList();
         latencies = Timer.builder("interlock.http.request.duration")
                 .description("Time from the request's header to its response")
                 .serviceLevelObjectives(LATENCY_BUCKETS)
@@ -31,12 +42,9 @@ final class HttpMetrics {
                 .withTags("method", route.method().name(), "route", route.path(), "status", Integer.toString(status))
                 .record(Duration.ofNanos(durationNs));
         if (reply instanceof Decision decision && !decision.replayed()) {
-            registry.counter(
-                            "interlock.decisions", "outcome", decision.outcome().name())
-                    .increment();
+            decisionsByOutcome.get(decision.outcome().ordinal()).increment();
             for (Reason reason : decision.reasons()) {
-                registry.counter("interlock.refusals", "reason", reason.code().name())
-                        .increment();
+                refusalsByReason.get(reason.code().ordinal()).increment();
             }
         }
     }

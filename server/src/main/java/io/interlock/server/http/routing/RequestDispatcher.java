@@ -28,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a request through routing, authentication, its body and its handler to the response. For a known token,
@@ -108,13 +109,16 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
     private void executeRoute(HttpServerRequest request, Route route, Map<String, String> parameters) {
         long startNs = System.nanoTime();
         Executor eventLoop = createEventLoopExecutor();
-        CompletableFuture<Optional<User>> authorized = authorizeRequest(request, route);
+        String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+        CompletableFuture<Optional<User>> authorized = authorizeRequest(header, route);
+        Supplier<CompletableFuture<?>> authorizer = () -> authorizeRequest(header, route);
         request.pause();
         authorized
                 .thenComposeAsync(
                         user -> bodyReader
                                 .readBody(request, route.maxBodyBytes())
-                                .thenApply(body -> new Exchange(request, parameters, user.orElse(null), body)),
+                                .thenApply(
+                                        body -> new Exchange(request, parameters, user.orElse(null), authorizer, body)),
                         eventLoop)
                 .thenCompose(exchange -> route.handler().apply(exchange))
                 .whenCompleteAsync(
@@ -133,11 +137,10 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                         eventLoop);
     }
 
-    private CompletableFuture<Optional<User>> authorizeRequest(HttpServerRequest request, Route route) {
+    private CompletableFuture<Optional<User>> authorizeRequest(@Nullable String header, Route route) {
         if (route.access() == Access.PUBLIC) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        String header = request.getHeader(HttpHeaders.AUTHORIZATION);
         if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             throw new ProblemException(401, "The header \"Authorization: Bearer TOKEN\" is required");
         }
