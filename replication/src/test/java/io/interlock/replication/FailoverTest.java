@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failure detection and elections. All durations are simulated time. */
 class FailoverTest {
@@ -115,6 +116,21 @@ class FailoverTest {
 
         cluster.getLeader().process.kill();
         cluster.waitUntil(() -> cluster.findLeader().isPresent());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void electsNoLeaderBeforeBothVotesAreDurable(int slowFollowerIndex) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        cluster.loadBatchSize = 0;
+        cluster.runForMs(100);
+        cluster.getDisk(cluster.listFollowers().get(slowFollowerIndex).id).setMaxLatencyNs(10_000_000_000L);
+
+        cluster.getLeader().process.kill();
+        cluster.runForMs(3_000);
+
+        assertThat(cluster.listLiveReplicas())
+                .allMatch(replica -> replica.log.getStatus().leaderId() == null);
     }
 
     @Test

@@ -1,0 +1,41 @@
+# Consensus: MicroRaft as a passive state machine
+
+**Problem.** A prototype ran MicroRaft 0.9 on a clock scaled by 50. It failed over in about 150 ms, but took 3 s with a lagging
+follower, and synced on the heartbeat thread. Reading the 0.9 source showed more traps.
+
+| Trap in MicroRaft 0.9 | What we do | Test |
+| --- | --- | --- |
+| Timers in whole seconds, fixed election jitter | Our own ticks and tie-break | `FailoverTest.electsASuccessorWithoutSplitVotes` |
+| Sync, apply and snapshot on the heartbeat thread | The store only queues; responses wait for the sync | `FailoverTest.keepsTheLeaderAndElects...`, `electsNoLeaderBeforeBothVotesAreDurable` |
+| Exceptions from the state machine are swallowed | The application runs outside it | `RecoveryTest.stopsOnAnExceptionWhileApplying` |
+| Steps back one entry for each round trip; one unbounded request in flight | `FollowerStream`: term hints, pipelining, byte limits | `CatchUpTest.commitsPromptly...` |
+| A match index never decreases, so a rolled-back follower is stuck | Progress belongs to a session | `RecoveryTest.repairsABadDisk...` |
+| Commits on half of an even number of voters | Match indexes are capped at the majority's | `RandomFaultsTest` with 4 voters |
+| Ignores the term of a refused pre-vote | Heartbeats carry the term | `RandomFaultsTest` |
+| Compaction after a restore can move the ring's head backwards | `MemoryLog` compacts first | `RandomFaultsTest` |
+| Restoring a promoted learner uses the store before it is set | Initial members are the snapshot's | `RandomFaultsTest` |
+| A node that replays its own removal terminates | The mode is never `REMOVE_MEMBER` | `MembershipTest.ignoresARemovedReplica...` |
+
+**Options.** Staying on the public API, with a scaled clock and rewritten messages, cannot make the leader's sync or a snapshot
+asynchronous; it was not built. Writing all of Raft would give up the tested vote, log matching, commit and configuration rules.
+We kept those rules and drive `RaftNodeImpl` directly. The price is a dependency on `io.microraft.impl`, confined to the `raft`
+package. An upgrade needs the long simulation run.
+
+**Measured** with `ReplicatedLogBenchmark`: three replicas in one JVM on one disk, TLS, open loop. The 32-core machine was shared,
+so these are upper bounds. Times are p50 / p99 in ms.
+
+| | Load average 18 | Load average 72 |
+| --- | --- | --- |
+| Sync of 1 KB alone | 0.35 / 4.0 | 0.22 / 3.2 |
+| 200 entries/s of 1 KB | 1.9 / 12 | 1.7 / 9.2 |
+| 20,000/s of 1 KB | 7.8 / 69 | 3.8 / 28 |
+| 200,000/s of 200 B | 6.5 / 69 | 84 / 348 |
+| 20,000/s of 200 B, with a 50 MB snapshot every 2.5 s | 1.9 / 14 | 2.4 / 12 |
+
+The roofline of a commit is one sync and one round trip. The path adds six thread wake-ups: consensus loop, follower's loop, its
+writer, its loop, leader's loop, application. We suspect that they explain the remaining 1.5 ms on this machine, but did not
+profile it. Pipelining and the parallel sync were not measured separately.
+
+**What failed.** One 30 MB entry cost the leader its term, because it was fragmented and encoded on the consensus loop. With
+those copies on the caller's and the writer's threads, five such entries committed under one leader in a median of 305 ms. Entries
+behind a large one still wait for it, so the replica uploads models in small entries.
