@@ -63,11 +63,13 @@ public final class Uplink {
         final ReplicaConnection connection;
         final LogClock clock;
         LeaderHeartbeat heartbeat;
+        long lastHeartbeatNs;
         boolean isAwaitingCatalog;
 
         Leader(ReplicaConnection connection, LeaderHeartbeat heartbeat, long nowNs) {
             this.connection = connection;
             this.heartbeat = heartbeat;
+            this.lastHeartbeatNs = nowNs;
             this.clock = new LogClock(heartbeat.term(), heartbeat.logTimeMs(), nowNs);
         }
 
@@ -142,6 +144,7 @@ public final class Uplink {
         sender.clock.addSample(heartbeat.logTimeMs(), nowNs);
         boolean isCatalogChanged = !heartbeat.catalogId().equals(sender.heartbeat.catalogId());
         sender.heartbeat = heartbeat;
+        sender.lastHeartbeatNs = nowNs;
         if (isCatalogChanged) {
             synchronizeCatalog(sender);
         } else if (window.getBatchCount() == 0 && !sender.isAwaitingCatalog) {
@@ -214,8 +217,9 @@ public final class Uplink {
     private void checkConnections() {
         metrics.uncommittedBatches().set(window.getBatchCount());
         long nowNs = loop.getMonotonicTimeNs();
-        long timeoutNs = leader != null && leader.isAwaitingCatalog ? CATALOG_TIMEOUT_NS : PROGRESS_TIMEOUT_NS;
-        if (nowNs - lastProgressNs > timeoutNs) {
+        boolean isLeaderBuildingCatalog =
+                leader != null && leader.isAwaitingCatalog && nowNs - leader.lastHeartbeatNs <= PROGRESS_TIMEOUT_NS;
+        if (nowNs - lastProgressNs > (isLeaderBuildingCatalog ? CATALOG_TIMEOUT_NS : PROGRESS_TIMEOUT_NS)) {
             lastProgressNs = nowNs;
             replicas.forEach(replica -> replica.close("no leader responded within the timeout"));
         } else {

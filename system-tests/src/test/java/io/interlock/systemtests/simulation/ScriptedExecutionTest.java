@@ -3,7 +3,9 @@ package io.interlock.systemtests.simulation;
 import static io.interlock.core.model.Action.CLOSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
@@ -15,6 +17,7 @@ import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.rules.RuleModes;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.simulation.SimulatedReplica;
@@ -250,6 +253,23 @@ class ScriptedExecutionTest {
                 .allSatisfy(replica -> assertThat(
                                 group.awaitResult(replica.getService().findDecision(permitted.decisionId())))
                         .contains(permitted));
+    }
+
+    @Test
+    void gatewayThatAwaitsACatalogReconnectsAfterAPowerCut() {
+        EncodedModel model = ModelCodec.encodeModel(
+                SimulatedCluster.createNetwork().addNodes("new").buildDefinition());
+        ReplicaService leader = group.getLeader().getService();
+        AdminChange change = (AdminChange) group.awaitResult(
+                leader.submitRequest(new Submission("alice", new Request.ProposeModel("propose", model, "new node"))));
+        group.awaitResult(
+                leader.submitRequest(new Submission("bob", new Request.ApproveChange("approve", change.id(), null))));
+
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        group.getReplicas().forEach(SimulatedReplica::start);
+        cluster.waitUntilHealthy();
+
+        assertThat(submitClose("A.SPARE", false).outcome()).isEqualTo(Outcome.PERMITTED);
     }
 
     @Test
