@@ -24,5 +24,8 @@ Afterwards, at 2,000 commands/s (about twice what the machine could decide at th
 failed, and followers verified 32% of the decisions. Client latency was still seconds (p50 2.7 s, retries included): the leader
 shed 4,900 attempts/s, so the clients' retries more than tripled the offered load.
 
+A fault run found that one check on a mostly stale grid took 290 ms, and that telemetry waited behind such checks, so the grid
+stayed stale. After a pass of more than 25 ms, requests now pause for half as long, at most 100 ms. Its gain was not measured.
+
 The router never resends on a timer, for the same reason. A forwarded request that is lost while the leader stays the same
 therefore waits for the client's retry or its deadline.

@@ -32,6 +32,8 @@ import java.util.function.Consumer;
 public final class Sequencer {
     private static final int MAX_REQUESTS_PER_PASS = 32;
     private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(1);
+    private static final long SLOW_PASS_NS = MILLISECONDS.toNanos(25);
+    private static final long MAX_SUSPENSION_NS = MILLISECONDS.toNanos(100);
 
     /** Behind a backlog, a request that has waited this long would be answered late, and would make later ones late. */
     private static final long MAX_QUEUE_DELAY_MS = 200;
@@ -46,6 +48,7 @@ public final class Sequencer {
     private final FairQueue<QueuedRequest> queue;
 
     private boolean isPassScheduled;
+    private boolean areRequestsSuspended;
     private boolean isClosed;
 
     private record QueuedRequest(
@@ -150,13 +153,25 @@ public final class Sequencer {
             handleRequest(Objects.requireNonNull(queue.poll()));
         }
         pipeline.appendOpenBatch();
-        if (canDecideRequest()) {
+        long durationNs = context.getLoop().getMonotonicTimeNs() - startNs;
+        if (durationNs > SLOW_PASS_NS && canDecideRequest()) {
+            suspendRequests(Math.min(durationNs / 2, MAX_SUSPENSION_NS));
+        } else if (canDecideRequest()) {
             schedulePass();
         }
     }
 
+    /** Lets telemetry catch up. Checks are slowest on a stale grid, which back-to-back checks would keep stale. */
+    private void suspendRequests(long durationNs) {
+        areRequestsSuspended = true;
+        context.getLoop().schedule(durationNs, () -> {
+            areRequestsSuspended = false;
+            schedulePass();
+        });
+    }
+
     private boolean canDecideRequest() {
-        return !queue.isEmpty() && !pipeline.isFull();
+        return !queue.isEmpty() && !pipeline.isFull() && !areRequestsSuspended;
     }
 
     private void handleRequest(QueuedRequest request) {
