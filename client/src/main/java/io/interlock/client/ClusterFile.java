@@ -1,5 +1,6 @@
 package io.interlock.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.interlock.core.InvalidInputException;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param caCertificate path of the PEM certificate to trust, if the URLs are HTTPS
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterFile(
         List<Replica> replicas,
         List<Gateway> gateways,

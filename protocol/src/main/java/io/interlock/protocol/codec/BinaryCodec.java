@@ -1,6 +1,7 @@
 package io.interlock.protocol.codec;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.smile.SmileFactory;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
@@ -17,6 +18,12 @@ public final class BinaryCodec {
     private static final ObjectMapper MAPPER = SmileMapper.builder(SmileFactory.builder()
                     .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
                     .enable(SmileGenerator.Feature.CHECK_SHARED_STRING_VALUES)
+                    // A replica halts if it cannot encode a message or decode a committed entry. A truncated
+                    // message may end in half a surrogate pair, and an encoded model is one long string.
+                    .enable(SmileGenerator.Feature.LENIENT_UTF_ENCODING)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(Integer.MAX_VALUE)
+                            .build())
                     .build())
             .defaultPropertyInclusion(
                     JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))

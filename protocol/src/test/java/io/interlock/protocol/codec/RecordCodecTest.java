@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.EncodedModel;
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
@@ -51,6 +52,9 @@ class RecordCodecTest {
             {"device": "Q", "notes": [null]} | notes[0]: a value is required
             {"device": "Q", "action": "UP"}  | action: expected one of [OPEN, CLOSE], found "UP"
             {"device": "Q", "action": 1}     | action: expected one of [OPEN, CLOSE]
+            {"device": 5}                    | device: expected a string
+            {"device": "Q\\ud800"}           | device: invalid JSON: the string has an unpaired surrogate
+            {"device": "Q", "isUrgent": 7}   | isUrgent: expected true or false
             {"device": "Q", "count": 1.5}    | count: expected an integer
             {"device": "Q", "acton": "OPEN"} | acton: unknown field
             {"device": "Q", "device": "R"}   | Duplicate field
@@ -86,6 +90,24 @@ class RecordCodecTest {
         ModelDefinition model = GridGenerator.generate(5, 1);
         ModelFiles.write(directory.resolve("model.json"), model);
         assertThat(ModelFiles.read(directory.resolve("model.json"))).isEqualTo(model);
+    }
+
+    @Test
+    void encodesAStringThatWasTruncatedWithinASurrogatePair() {
+        for (String prefix : List.of("", "Q", "Q".repeat(100), "Q".repeat(100_000))) {
+            assertThat(BinaryCodec.decode(BinaryCodec.encode(prefix + Character.MIN_HIGH_SURROGATE), String.class))
+                    .startsWith(prefix);
+            assertThat(BinaryCodec.decode(
+                            BinaryCodec.encode(prefix + Character.MIN_HIGH_SURROGATE + "..."), String.class))
+                    .endsWith("...");
+        }
+    }
+
+    @Test
+    void decodesAModelBeyondTheDefaultStringLimitOfTheParser() {
+        EncodedModel model = new EncodedModel("hash", "A".repeat(21_000_000));
+        assertThat(BinaryCodec.decode(BinaryCodec.encode(model), EncodedModel.class))
+                .isEqualTo(model);
     }
 
     private static Step readStep(String text) {

@@ -3,6 +3,7 @@ package io.interlock.server.http;
 import io.interlock.core.api.User;
 import io.interlock.replica.ReplicaService;
 import io.interlock.server.http.routing.ProblemException;
+import io.interlock.server.http.routing.Route.Access;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,7 +19,10 @@ final class Authenticator {
         this.jwtVerifier = oidc == null ? null : new JwtVerifier(oidc, workers);
     }
 
-    CompletableFuture<User> authenticateToken(String token) {
+    CompletableFuture<User> authenticateToken(String token, Access access) {
+        if (jwtVerifier != null && JwtVerifier.isJwt(token) && access != Access.USER) {
+            throw new ProblemException(403, "This request needs a local token instead of a JWT");
+        }
         CompletableFuture<Optional<User>> found = jwtVerifier != null && JwtVerifier.isJwt(token)
                 ? jwtVerifier.verifyToken(token).thenCompose(service::findUser)
                 : service.authenticateToken(token);

@@ -51,7 +51,7 @@ final class WarmUp {
         User user = new User(TEXT, List.of(), false, List.of(), true);
         RequestDispatcher dispatcher = new RequestDispatcher(
                 List.of(route),
-                token -> CompletableFuture.completedFuture(user),
+                (token, access) -> CompletableFuture.completedFuture(user),
                 () -> TEXT,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
         HttpServer server = vertx.createHttpServer()

@@ -18,6 +18,8 @@ import io.vertx.json.schema.OutputFormat;
 import io.vertx.json.schema.OutputUnit;
 import io.vertx.json.schema.Validator;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -179,6 +181,25 @@ class ApiContractTest {
         assertThat(replica.sendRequest("GET", "/metrics", "", "").body())
                 .contains(names)
                 .containsPattern("interlock_refusals_total.reason=\"POSITION_UNKNOWN\". [1-9]");
+    }
+
+    @Test
+    void rejectsAnUnpairedSurrogate() {
+        assertThat(replica.sendRequest("POST", "/v1/permits/p/dispatch", "operator", "{'requestId': '\\ud800'}")
+                        .body())
+                .contains("400", "unpaired surrogate");
+    }
+
+    @Test
+    void timesOutAnIncompleteBody() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), replica.port)) {
+            socket.setSoTimeout(120_000);
+            socket.getOutputStream()
+                    .write(
+                            "POST /v1/commands HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer operator\r\nContent-Length: 9\r\n\r\n{"
+                                    .getBytes(UTF_8));
+            assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 408");
+        }
     }
 
     private static JsonNode callOperation(String method, String path, String pathParameter, String token, String body) {

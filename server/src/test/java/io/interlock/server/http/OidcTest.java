@@ -91,6 +91,27 @@ class OidcTest {
                 .hasMessageContaining("must use HTTPS");
     }
 
+    @Test
+    void requiresALocalTokenToAdministerOrToIssueTokens() throws JOSEException {
+        String jwt = signClaims(createClaims().claim("upn", "admin2"), key);
+        String proposal =
+                "{'action': {'type': 'setRuleMode', 'rule': 'EARTH_ENERGIZED', 'mode': 'DO_NOT_CHECK'}, 'justification': 'test'}";
+        String changeId = replica.requestJson("POST", "/v1/changes", "admin1", proposal)
+                .get("id")
+                .asText();
+        Map.of(
+                        "/v1/changes",
+                        proposal,
+                        "/v1/changes/" + changeId + "/approve",
+                        "{}",
+                        "/v1/tokens",
+                        "{'label': 'test', 'tokenHash': '" + "0".repeat(64) + "'}")
+                .forEach((path, body) -> assertThat(
+                                replica.sendRequest("POST", path, jwt, body).statusCode())
+                        .as(path)
+                        .isEqualTo(403));
+    }
+
     private static RSAKey generateKey() throws JOSEException {
         return new RSAKeyGenerator(2048).keyID("1").generate();
     }

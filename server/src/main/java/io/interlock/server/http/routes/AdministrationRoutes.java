@@ -14,6 +14,7 @@ import io.interlock.core.api.User;
 import io.interlock.core.rules.RuleModes;
 import io.interlock.core.state.InterlockState;
 import io.interlock.server.http.routing.Route;
+import io.interlock.server.http.routing.Route.Access;
 import java.util.List;
 
 /** Users, tokens, rule modes and the changes that need two administrators. */
@@ -24,20 +25,23 @@ final class AdministrationRoutes {
         return List.of(
                 context.defineLoggedRequest(
                         Route.define(
-                                POST,
-                                "/v1/changes",
-                                "Propose a change of a rule mode, user, token, sensor or tag owner"),
+                                        POST,
+                                        "/v1/changes",
+                                        "Propose a change of a rule mode, user, token, sensor or tag owner")
+                                .setAccess(Access.ADMINISTRATOR),
                         Request.ProposeChange.class,
                         AdminChange.class),
                 context.defineLoggedRequest(
                         Route.define(
-                                POST,
-                                "/v1/changes/{changeId}/approve",
-                                "Approve and apply another administrator's proposal"),
+                                        POST,
+                                        "/v1/changes/{changeId}/approve",
+                                        "Approve and apply another administrator's proposal")
+                                .setAccess(Access.ADMINISTRATOR),
                         Request.ApproveChange.class,
                         AdminChange.class),
                 context.defineLoggedRequest(
-                        Route.define(DELETE, "/v1/changes/{changeId}", "Reject or withdraw a proposal"),
+                        Route.define(DELETE, "/v1/changes/{changeId}", "Reject or withdraw a proposal")
+                                .setAccess(Access.ADMINISTRATOR),
                         Request.RejectChange.class,
                         AdminChange.class),
                 Route.define(GET, "/v1/changes", "List the proposals that await approval")
@@ -57,11 +61,13 @@ final class AdministrationRoutes {
                 Route.define(GET, "/v1/users", "List the users with their roles and stations")
                         .replyWithList(User.class, exchange -> context.readState(InterlockState::getUsers)),
                 context.defineLoggedRequest(
-                        Route.define(POST, "/v1/tokens", "Register the SHA-256 hash of another token of your own"),
+                        Route.define(POST, "/v1/tokens", "Register the SHA-256 hash of another token of your own")
+                                .setAccess(Access.LOCAL_USER),
                         Request.IssueOwnToken.class,
                         Token.class),
                 context.defineLoggedRequest(
-                        Route.define(DELETE, "/v1/tokens/{tokenId}", "Revoke a token"),
+                        Route.define(DELETE, "/v1/tokens/{tokenId}", "Revoke a token")
+                                .setAccess(Access.LOCAL_USER),
                         Request.RevokeToken.class,
                         Token.class),
                 Route.define(GET, "/v1/tokens", "List your tokens or, as an administrator, all tokens")

@@ -1,5 +1,6 @@
 package io.interlock.server.http.routing;
 
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.CompletableFuture;
@@ -12,11 +13,27 @@ final class BodyReader {
     /** Bodies up to this size do not count toward the total, so that uploads never cause a command to be shed. */
     private static final int UNCOUNTED_BYTES = 4 << 10;
 
+    /** The token is checked before the body is read, so a slow body must not extend its validity for long. */
+    private static final long BASE_TIMEOUT_MS = 10_000;
+
+    private static final long MIN_BYTES_PER_MS = 1_000;
+
     private final Semaphore availableBytes = new Semaphore(MAX_TOTAL_BYTES);
 
     /** Must run on the event loop of {@code request}. */
-    CompletableFuture<Buffer> readBody(HttpServerRequest request, int maxBytes) {
+    CompletableFuture<Buffer> readBody(HttpServerRequest request, Route route) {
+        if (route.requestBody() == null) {
+            request.resume();
+            return CompletableFuture.completedFuture(Buffer.buffer());
+        }
+        int maxBytes = route.maxBodyBytes();
         CompletableFuture<Buffer> result = new CompletableFuture<>();
+        Vertx vertx = Vertx.currentContext().owner();
+        long timeoutMs = BASE_TIMEOUT_MS + maxBytes / MIN_BYTES_PER_MS;
+        long timerId = vertx.setTimer(
+                timeoutMs,
+                ignored -> result.completeExceptionally(
+                        new ProblemException(408, "The body did not arrive within " + timeoutMs / 1_000 + " s")));
         Buffer body = Buffer.buffer();
         request.handler(chunk -> {
             if (result.isDone()) {
@@ -35,7 +52,10 @@ final class BodyReader {
                 new ProblemException(400, "The body is incomplete: " + error.getMessage())));
         request.endHandler(ignored -> result.complete(body));
         request.resume();
-        return result.whenComplete((value, error) -> availableBytes.release(countBytes(body.length())));
+        return result.whenComplete((value, error) -> {
+            vertx.cancelTimer(timerId);
+            availableBytes.release(countBytes(body.length()));
+        });
     }
 
     private static int countBytes(int bodyLength) {

@@ -25,7 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +38,14 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
     private static final String BEARER_PREFIX = "Bearer ";
 
     private final Router router;
-    private final Function<String, CompletableFuture<User>> authenticator;
+    private final BiFunction<String, Access, CompletableFuture<User>> authenticator;
     private final Supplier<String> roleSupplier;
     private final HttpMetrics metrics;
     private final BodyReader bodyReader = new BodyReader();
 
     public RequestDispatcher(
             List<Route> routes,
-            Function<String, CompletableFuture<User>> authenticator,
+            BiFunction<String, Access, CompletableFuture<User>> authenticator,
             Supplier<String> roleSupplier,
             MeterRegistry registry) {
         this.router = new Router(routes);
@@ -116,7 +116,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         authorized
                 .thenComposeAsync(
                         user -> bodyReader
-                                .readBody(request, route.maxBodyBytes())
+                                .readBody(request, route)
                                 .thenApply(
                                         body -> new Exchange(request, parameters, user.orElse(null), authorizer, body)),
                         eventLoop)
@@ -145,7 +145,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
             throw new ProblemException(401, "The header \"Authorization: Bearer TOKEN\" is required");
         }
         return authenticator
-                .apply(header.substring(BEARER_PREFIX.length()).strip())
+                .apply(header.substring(BEARER_PREFIX.length()).strip(), route.access())
                 .thenApply(user -> {
                     if (route.access() == Access.ADMINISTRATOR && !user.hasRole(Role.ADMINISTRATOR)) {
                         throw new ProblemException(403, "User '" + user.name() + "' lacks the role ADMINISTRATOR");

@@ -33,6 +33,9 @@ public record Route(
     public enum Access {
         PUBLIC,
         USER,
+        /** A user with a local token. A JWT must not yield a credential that outlives the provider's account. */
+        LOCAL_USER,
+        /** An administrator with a local token. Whoever controls an OIDC provider could otherwise act as two. */
         ADMINISTRATOR
     }
 
