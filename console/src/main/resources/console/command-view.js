@@ -46,7 +46,7 @@ function createPermitStage(flow) {
       createElement(
         "div",
         { class: "actions" },
-        // "Cancel permit" takes the position of "Request permit", so that a double click does not dispatch.
+        // "Dispatch" is on the opposite side from "Request permit", so that a double click does not dispatch.
         createButton("Cancel permit", () => flow.cancelPermit()),
         createButton("Dispatch", () => flow.dispatchPermit(), "danger"),
       ),
@@ -69,7 +69,6 @@ function createRefusalStage(flow) {
       createBadge(decision.outcome),
       createElement("small", {}, ` at version ${decision.networkVersion}`),
     ),
-    createReasons(decision),
     override &&
       createElement(
         "p",
@@ -86,6 +85,7 @@ function createRefusalStage(flow) {
         : createButton("Request again", () => flow.requestPermit()),
       flow.isOverridable() && override?.state !== "REQUESTED" && createButton("Override…", requestOverride),
     ),
+    createReasons(decision),
   ];
 }
 
@@ -96,12 +96,13 @@ export function createCommandView(flow) {
   if (flow.decision) {
     return createRefusalStage(flow);
   }
+  // The button comes first, so that it does not move when the preview changes.
   return [
-    createPreview(flow),
     createElement(
       "div",
       { class: "actions" },
       createButton("Request permit", () => flow.requestPermit(), "primary"),
     ),
+    createPreview(flow),
   ];
 }

@@ -2,6 +2,7 @@
 
 import { createSvgElement } from "./dom.js";
 import { getElementType, isPoint, isTagOn } from "./equipment.js";
+import { findPathWires } from "./path-wires.js";
 import { createSymbol } from "./symbols.js";
 import { attachViewport } from "./viewport.js";
 
@@ -15,12 +16,6 @@ function createWire(wire, className) {
 function setColor(element, color) {
   element.dataset.color = color?.color ?? "";
   element.dataset.certainty = color?.certainty ?? "";
-}
-
-/** Returns the sections that join two of `items`: the conductors of a path. */
-function findSharedSections(items) {
-  const sections = items.flatMap((item) => [...new Set([item.section, item.farSection])]);
-  return new Set(sections.filter((section, index) => sections.indexOf(section) !== index));
 }
 
 /** Calls `onSelect` with the clicked equipment, which also has the `section` that it is attached to. */
@@ -84,10 +79,13 @@ export function createDiagram(geometry, onSelect) {
       item.element.classList.toggle("on-path", isOnPath(item));
       item.element.classList.toggle("unknown-cause", isPoint(item.equipment) && unknownIds.includes(item.equipment.id));
     }
-    const pathSections = findSharedSections(symbolItems.filter((item) => isOnPath(item) || isSelected(item)));
+    const pathWires = findPathWires(
+      geometry.wires,
+      symbolItems.filter((item) => isOnPath(item) || isSelected(item)),
+    );
     const newColors = new Map(colorChanges.map((change) => [change.section, change.after]));
-    for (const halo of halos) {
-      halo.classList.toggle("on-path", pathSections.has(halo.dataset.section));
+    for (const [index, halo] of halos.entries()) {
+      halo.classList.toggle("on-path", pathWires.has(geometry.wires[index]));
       setColor(halo, newColors.get(halo.dataset.section));
     }
   }

@@ -3,7 +3,8 @@
 import { createBadge, createElement, createStationLink, formatConstant } from "./dom.js";
 import { getStationName } from "./station-names.js";
 
-const MAX_LINKS = 6;
+const MAX_DEVICE_LINKS = 2;
+const MAX_STATION_LINKS = 6;
 
 function createUnknownItem({ device, station, cause }) {
   return createElement("li", {}, createStationLink(device, station, device), ` is ${formatConstant(cause)}`);
@@ -22,13 +23,13 @@ function createReason(reason) {
       ` ${formatConstant(reason.code)} · ${formatConstant(reason.certainty)}`,
     ),
     reason.unknownDevices.length > 0 &&
-      createElement("ul", {}, reason.unknownDevices.slice(0, MAX_LINKS).map(createUnknownItem)),
+      createElement("ul", {}, reason.unknownDevices.slice(0, MAX_DEVICE_LINKS).map(createUnknownItem)),
     stations.length > 0 &&
       createElement(
         "div",
         { class: "links" },
         "Show in:",
-        stations.slice(0, MAX_LINKS).map((station) => createStationLink(getStationName(station), station)),
+        stations.slice(0, MAX_STATION_LINKS).map((station) => createStationLink(getStationName(station), station)),
       ),
   );
 }

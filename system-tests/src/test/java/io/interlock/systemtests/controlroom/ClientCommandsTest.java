@@ -181,6 +181,7 @@ class ClientCommandsTest {
         runCommand(0, "cluster transfer-leadership --user admin1");
         waitUntil(cluster::findLeader, leader -> !leader.equals(oldLeader));
         assertThat(runCommand(2, "cluster add r4 no-port --user admin1")).contains("host:port");
+        runCommand(0, "cluster add r1 " + queryJson(0, "/0/address", "cluster") + " --user admin1");
         runCommand(3, "cluster remove r1");
         assertThat(runCommand(0, "cluster")).contains("r1", "r2", "r3");
     }

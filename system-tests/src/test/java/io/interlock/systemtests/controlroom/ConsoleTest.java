@@ -85,7 +85,8 @@ class ConsoleTest {
         browser.waitForElement(".decision [data-value=REFUSED]");
         browser.waitForText("[data-code=EARTH_NOT_ISOLATED]", MARKUP);
         browser.clickElement(".reason .links a[href$='id=S2']");
-        browser.waitForElement(".unknown-cause.on-path[data-id^='S2.132.L1.']");
+        browser.waitForElement(".unknown-cause.on-path[data-id='S2.132.L1.Q9']");
+        browser.waitForElement(".halo.on-path");
 
         cluster.updateField("/stations/S2", "{'silent': false}");
         browser.waitForElement(".title [data-value=FRESH]");
