@@ -3,6 +3,7 @@ package io.interlock.faultharness.injection;
 import io.interlock.faultharness.recording.Timing;
 import io.interlock.faultharness.workload.WorkloadContext;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** A kind of fault. */
@@ -47,6 +48,9 @@ public enum Fault {
     /** The faults that need only the simulator's control API. */
     public static final List<Fault> STATION_FAULTS =
             List.of(LAG_STATIONS, SILENCE_STATIONS, RESTART_STATIONS, DROP_STATION_LINKS);
+
+    /** The faults that wait for a replica to start, which takes several times as long as any other fault. */
+    static final Set<Fault> RESTARTING_FAULTS = Set.of(KILL_LEADER, KILL_FOLLOWER, KILL_MINORITY, KILL_MAJORITY, KILL_CLUSTER, RESTART_LEADER, REPLACE_REPLICA, EMPTY_DISK, ROLLED_BACK_DISK, CORRUPT_LOG, CORRUPT_ARCHIVE, BAD_DISK_SEQUENCE);
 
     private final Function<FaultContext, String> injector;
 

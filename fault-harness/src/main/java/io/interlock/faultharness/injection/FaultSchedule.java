@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 
 /**
- * Injects faults one after another, in shuffled rounds that contain each kind once. OVERLOAD is in the first only.
+ * Injects faults one after another, in shuffled rounds that contain each kind once. Of the slow kinds, OVERLOAD is in
+ * the first round only, and those that restart a replica are in every second round.
  *
  * @param minDuration the workload continues for this long even if the faults end earlier
  */
@@ -39,13 +41,12 @@ public record FaultSchedule(List<Fault> kinds, int faultCount, Duration minDurat
 
     private List<Fault> drawFaults(Random random) {
         List<Fault> faults = new ArrayList<>();
-        List<Fault> round = new ArrayList<>(kinds);
-        while (faults.size() < faultCount) {
+        for (int index = 0; faults.size() < faultCount; index++) {
+            List<Fault> round = new ArrayList<>(kinds);
+            if (index > 0 && Set.copyOf(kinds).size() > 1) { round.remove(Fault.OVERLOAD); }
+            if (index % 2 == 1) { round.removeAll(Fault.RESTARTING_FAULTS); }
             Collections.shuffle(round, random);
             faults.addAll(round);
-            if (round.size() > 1) {
-                round.remove(Fault.OVERLOAD);
-            }
         }
         return faults;
     }

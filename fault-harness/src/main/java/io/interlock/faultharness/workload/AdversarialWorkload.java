@@ -6,9 +6,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Starts each scenario at its own rate, whatever the answers do. */
+/**
+ * Starts each scenario at its own rate, whatever the answers do, up to a limit on its running instances. Without the
+ * limits, the retries that accumulate in a long outage saturate the harness itself.
+ */
 public final class AdversarialWorkload implements AutoCloseable {
-    private static final int MAX_RUNNING_SCENARIOS = 4_000;
+    private static final int MAX_RUNNING_COMMANDS = 200;
     private static final int PERMIT_RACES_PER_BURST = 5;
 
     private final WorkloadContext context;
@@ -16,7 +19,7 @@ public final class AdversarialWorkload implements AutoCloseable {
     private final CircuitScenarios circuits;
     private final ExecutorService scenarios = Executors.newVirtualThreadPerTaskExecutor();
     private final ExecutorService schedulers = Executors.newVirtualThreadPerTaskExecutor();
-    private final Semaphore capacity = new Semaphore(MAX_RUNNING_SCENARIOS);
+    private final Semaphore burstCapacity = new Semaphore(20);
     private volatile int loadFactor = 1;
     private volatile @Nullable RuntimeException failure;
 
@@ -30,25 +33,19 @@ public final class AdversarialWorkload implements AutoCloseable {
         this.context = context;
         permits = new PermitScenarios(context);
         circuits = new CircuitScenarios(context);
-        repeatTask(
-                Duration.ofSeconds(1).dividedBy(commandRate),
-                () -> startScenarios(loadFactor, permits::submitRandomCommand));
-        repeatScenario(1_000, permits::dispatchAfterSectionChange);
-        repeatScenario(20_000, permits::dispatchAfterModelChange);
-        if (testsExpiry) {
-            repeatScenario(1_000, permits::dispatchAfterExpiry);
-        }
-        context.targets().circuits.forEach(circuit -> repeatScenario(1_300, () -> circuits.raceOnCircuit(circuit)));
-        context.targets().ties.forEach(tie -> repeatScenario(3_500, () -> circuits.raceOnTie(tie)));
-        repeatScenario(3_000, () -> circuits.holdTag("DO_NOT_OPERATE"));
-        repeatScenario(5_000, () -> circuits.holdTag("HOLD"));
-        repeatScenario(2_000, () -> circuits.holdTag("PORTABLE_EARTH"));
-        repeatScenario(700, new OverrideScenario(context)::misuseOverride);
-        repeatScenario(5_000, new InDoubtReleaser(context)::releasePermits);
-        repeatScenario(
-                100,
-                () -> context.client()
-                        .getStatus(context.pickElement(context.client().listReplicas())));
+        Semaphore commandCapacity = new Semaphore(MAX_RUNNING_COMMANDS);
+        repeatTask(Duration.ofSeconds(1).dividedBy(commandRate), () -> startScenarios(loadFactor, commandCapacity, permits::submitRandomCommand));
+        repeatScenario(1_000, 5, permits::dispatchAfterSectionChange);
+        repeatScenario(20_000, 1, permits::dispatchAfterModelChange);
+        repeatScenario(1_000, testsExpiry ? 40 : 0, permits::dispatchAfterExpiry);
+        context.targets().circuits.forEach(circuit -> repeatScenario(1_300, 2, () -> circuits.raceOnCircuit(circuit)));
+        context.targets().ties.forEach(tie -> repeatScenario(3_500, 2, () -> circuits.raceOnTie(tie)));
+        repeatScenario(3_000, 4, () -> circuits.holdTag("DO_NOT_OPERATE"));
+        repeatScenario(5_000, 4, () -> circuits.holdTag("HOLD"));
+        repeatScenario(2_000, 4, () -> circuits.holdTag("PORTABLE_EARTH"));
+        repeatScenario(700, 8, new OverrideScenario(context)::misuseOverride);
+        repeatScenario(5_000, 1, new InDoubtReleaser(context)::releasePermits);
+        repeatScenario(100, 60, () -> context.client().getStatus(context.pickElement(context.client().listReplicas())));
     }
 
     /** Multiplies the rate of random commands. */
@@ -58,8 +55,8 @@ public final class AdversarialWorkload implements AutoCloseable {
 
     /** Starts conflicting commands and competing dispatches now, so that they are in flight when a fault begins. */
     public void startBurst() {
-        context.targets().ties.forEach(tie -> startScenarios(1, () -> circuits.raceOnTie(tie)));
-        startScenarios(PERMIT_RACES_PER_BURST, permits::raceOnNewPermit);
+        context.targets().ties.forEach(tie -> startScenarios(1, burstCapacity, () -> circuits.raceOnTie(tie)));
+        startScenarios(PERMIT_RACES_PER_BURST, burstCapacity, permits::raceOnNewPermit);
     }
 
     /** Returns whether the service issues a permit now. */
@@ -67,8 +64,8 @@ public final class AdversarialWorkload implements AutoCloseable {
         return permits.obtainAndCancelPermit();
     }
 
-    private void repeatScenario(long periodMs, Runnable scenario) {
-        repeatTask(Duration.ofMillis(periodMs), () -> startScenarios(1, scenario));
+    private void repeatScenario(long periodMs, int maxRunningCount, Runnable scenario) { Semaphore capacity = new Semaphore(maxRunningCount);
+        repeatTask(Duration.ofMillis(periodMs), () -> startScenarios(1, capacity, scenario));
     }
 
     private void repeatTask(Duration period, Runnable task) {
@@ -84,7 +81,7 @@ public final class AdversarialWorkload implements AutoCloseable {
         });
     }
 
-    private void startScenarios(int count, Runnable scenario) {
+    private void startScenarios(int count, Semaphore capacity, Runnable scenario) {
         for (int index = 0; index < count && capacity.tryAcquire(); index++) {
             scenarios.execute(() -> {
                 try {

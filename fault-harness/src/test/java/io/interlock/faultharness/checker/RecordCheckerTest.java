@@ -1,0 +1,196 @@
+package io.interlock.faultharness.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.faultharness.recording.Observation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each violation, beside the most similar legal history. {@link ScriptedRecord} has the diagram. */
+class RecordCheckerTest {
+    private final ScriptedRecord run = new ScriptedRecord();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void failsServiceThatRefusesEverything() throws IOException {
+        run.decideClose(5, "REFUSED", "A.Q0", "");
+        assertThat(run.checkRecord(directory).getViolatedPromises()).containsExactly(Promise.PROGRESS);
+    }
+
+    @Test
+    void findsLostOrChangedDecision() throws IOException {
+        ObjectNode decision = run.createDecision("REFUSED", "A.Q0", "");
+        run.answerCommand(5, decision);
+        assertViolation(Promise.DURABLE_DECISIONS);
+        run.logDecision(decision.deepCopy().put("wallTimeMs", 1));
+        assertThat(run.checkRecord(directory).getViolatedPromises()).contains(Promise.DURABLE_DECISIONS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4.995,", "4, ONE_VERSION_ORDER"})
+    void findsVersionsAgainstRealTime(double secondTime, Promise expected) throws IOException {
+        run.decideClose(5, "REFUSED", "A.Q0", "");
+        run.decideClose(secondTime, "REFUSED", "A.Q0", "");
+        assertViolation(expected);
+    }
+
+    @Test
+    void findsRetryThatWasDecidedAgain() throws IOException {
+        run.decideClose(5, "REFUSED", "A.Q0", "");
+        run.logDecision(run.createDecision("REFUSED", "A.Q0", "").put("requestId", "request1"));
+        assertViolation(Promise.IDEMPOTENT_REQUESTS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"B.Q0, A.Q8,", "B.Q9, A.Q8, SAFE_PERMITS", "A.Q8, B.Q0,", "A.Q8, B.Q9, SAFE_PERMITS", "A.Q8 B.Q9, B.Q0, SAFE_PERMITS", "A.Q9 B.Q9, A.Q0,", "A.Q9 B.Q9 B.Q0, A.Q0, SAFE_PERMITS"})
+    void findsUnsafePermit(String closedDevices, String device, Promise expected) throws IOException {
+        run.closeAtStart(closedDevices.split(" "));
+        run.decideClose(5, "PERMITTED", device, "p1");
+        assertViolation(expected);
+    }
+
+    @Test
+    void findsWriteSkewThatNeverReachedTheField() throws IOException {
+        run.closeAtStart("A.Q9", "B.Q9");
+        run.decideClose(5, "PERMITTED", "A.Q0", "p1");
+        run.decideClose(6, "PERMITTED", "B.Q0", "p2");
+        // Only this dispatch proves that p1 was still outstanding.
+        assertViolation(null);
+        run.decideClose(7, "DISPATCHED", "A.Q0", "p1");
+        assertViolation(Promise.SAFE_PERMITS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A, 1500, A.Q0,",  "B, 3000, A.Q0,", "B, 1500, A.Q8,", "B, 3000, A.Q8, SAFE_PERMITS"})
+    void findsPermitThatDependsOnLaggingStation(String station, long lagMs, String device, Promise expected) throws IOException {
+        run.delayStation(station, 1, 20, lagMs);
+        run.decideClose(10, "PERMITTED", device, "p1");
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6.9,", "7.1, SAFE_PERMITS"})
+    void allowsTheServiceTwoSecondsToSeeChange(double time, Promise expected) throws IOException {
+        run.reportPosition(5, "B.Q9", "CLOSED");
+        run.decideClose(time, "PERMITTED", "A.Q8", "p1");
+        assertViolation(expected);
+    }
+
+    @Test
+    void findsPermitForStaleDevice() throws IOException {
+        run.delayStation("A", 1, 20, 3_000);
+        run.decideClose(10, "PERMITTED", "A.Q0", "p1");
+        assertThat(run.checkRecord(directory).getViolatedPromises()).contains(Promise.FRESH_READINGS);
+    }
+
+    @Test
+    void findsSecondDispatch() throws IOException {
+        run.decideClose(5, "DISPATCHED", "A.Q0", "p1");
+        run.decideClose(6, "DISPATCHED", "A.Q0", "p1");
+        assertViolation(Promise.SINGLE_USE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"p1", "iec104-1"})
+    void findsSecondExecution(String operationId) throws IOException {
+        run.decideClose(5, "DISPATCHED", "A.Q0", "p1");
+        run.startClosing(5.1, operationId, "A.Q0");
+        assertViolation(null);
+        run.startClosing(5.2, operationId, "A.Q0");
+        assertViolation(Promise.LOGGED_TIMELY_EXECUTION);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"p1, 8.9,", "p1, 9.1, LOGGED_TIMELY_EXECUTION", "p2, 6, LOGGED_TIMELY_EXECUTION"})
+    void findsLateOrUnloggedExecution(String permitId, double time, Promise expected) throws IOException {
+        run.decideClose(5, "DISPATCHED", "A.Q0", "p1");
+        run.startClosing(time, permitId, "A.Q0");
+        assertViolation(expected);
+    }
+
+    @Test
+    void findsMovementThatIsUnsafeOnTheTrueState() throws IOException {
+        run.decideClose(5, "DISPATCHED", "A.Q8", "p1");
+        run.reportPosition(5.5, "B.Q9", "CLOSED");
+        run.startClosing(6, "p1", "A.Q8");
+        assertViolation(Promise.NO_ACCIDENTS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"34.9,", "35.1, EXPIRY"})
+    void findsDispatchAfterExpiry(double time, Promise expected) throws IOException {
+        run.decideClose(5, "PERMITTED", "A.Q0", "p1");
+        run.decideClose(time, "DISPATCHED", "A.Q0", "p1");
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A.Q8,", "A.Q9, SECTION_CHANGE"})
+    void findsDispatchAfterChangeAndChangeBack(String changedDevice, Promise expected) throws IOException {
+        run.decideClose(5, "PERMITTED", "A.Q0", "p1");
+        run.reportPosition(6, changedDevice, "INTERMEDIATE");
+        run.reportPosition(6.001, changedDevice, "OPEN");
+        run.decideClose(9, "DISPATCHED", "A.Q0", "p1");
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b1,", "a1, MODEL_CHANGE"})
+    void findsDispatchAfterModelChange(String node, Promise expected) throws IOException {
+        run.decideClose(5, "PERMITTED", "A.Q0", "p1");
+        run.addObservation(new Observation.ModelChange(node, ScriptedRecord.toNanos(6), ScriptedRecord.toNanos(7)));
+        run.decideClose(8, "DISPATCHED", "A.Q0", "p1");
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NETWORK_SPLIT, operator2, A.Q0, 1,", "NETWORK_SPLIT, operator2, A.Q0, 2, OVERRIDES", "NETWORK_SPLIT, operator2, B.Q0, 1, OVERRIDES", "NETWORK_SPLIT, operator1, A.Q0, 1, OVERRIDES", "ENERGIZE_EARTHED, operator2, A.Q0, 1, OVERRIDES"})
+    void findsMisusedOverride(String rule, String approver, String device, int useCount, Promise expected) throws IOException {
+        ObjectNode refusal = run.createDecision("REFUSED", "A.Q0", "");
+        refusal.putArray("reasons").addObject().put("code", rule);
+        run.logAndAnswer(5, refusal);
+        run.createResource(6, "operator1", "/v1/overrides", Map.of("decisionId", "d1"), "o1");
+        run.createResource(7, approver, "/v1/overrides/o1/approve", Map.of(), "o1");
+        for (int use = 0; use < useCount; use++) {
+            ObjectNode decision = run.createDecision("PERMITTED", device, "p" + use);
+            decision.putObject("permit").put("overrideId", "o1");
+            run.logAndAnswer(8 + use, decision);
+        }
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DO_NOT_OPERATE, device, A.Q0", "HOLD, line, L", "PORTABLE_EARTH, line, L"})
+    void findsIgnoredTag(String kind, String targetField, String target) throws IOException {
+        run.closeAtStart("A.Q9");
+        run.decideClose(4, "PERMITTED", "A.Q0", "p1");
+        run.createResource(5, "operator2", "/v1/tags", Map.of("kind", kind, targetField, target), "t1");
+        assertViolation(null);
+        run.decideClose(6, "DISPATCHED", "A.Q0", "p1");
+        assertThat(run.checkRecord(directory).getViolatedPromises()).contains(Promise.TAGS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9.9, 9.9,", "10.1, 6, RECOVERY", "6, 10.1, RECOVERY"})
+    void findsSlowRecovery(double permitTime, double freshTime, Promise expected) throws IOException {
+        run.addObservation(new Observation.HealedFault("a partition", 0, ScriptedRecord.toNanos(5)));
+        run.decideClose(permitTime, "PERMITTED", "A.Q0", "p1");
+        run.reportHealthy(freshTime);
+        assertViolation(expected);
+    }
+
+    /** Asserts that {@code expected}, or with null nothing, is violated. These scripts are too short for PROGRESS. */
+    private void assertViolation(Promise expected) throws IOException {
+        Report report = run.checkRecord(directory);
+        assertThat(report.getViolatedPromises()).as(report.formatText()).filteredOn(promise -> promise != Promise.PROGRESS).containsExactlyElementsOf(Stream.ofNullable(expected).toList());
+    }
+}

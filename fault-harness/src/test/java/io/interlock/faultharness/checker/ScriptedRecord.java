@@ -1,0 +1,122 @@
+package io.interlock.faultharness.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.JsonFiles;
+import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordDirectory;
+import io.interlock.faultharness.recording.Recorder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Writes the record of an imagined run. Times are in seconds. All switches start open, and both stations answer a
+ * probe every 200 ms.
+ *
+ * <pre>
+ * station A                                                    station B
+ * G1 -- a0 -[A.Q0]- a1 -/A.Q9- a2 ======= L ======= b2 -/B.Q9- b1 -[B.Q0]- b0 -- G2
+ *                              |
+ *                            A.Q8 (earth)
+ * </pre>
+ */
+final class ScriptedRecord {
+    private static final String MODEL = """
+            {"nodes": [{"id": "a0"}, {"id": "a1"}, {"id": "a2"}, {"id": "b0"}, {"id": "b1"}, {"id": "b2"}],
+             "switches": [
+               {"id": "A.Q0", "station": "A", "kind": "BREAKER", "node1": "a0", "node2": "a1"},
+               {"id": "A.Q9", "station": "A", "kind": "DISCONNECTOR", "node1": "a1", "node2": "a2"},
+               {"id": "A.Q8", "station": "A", "kind": "EARTHING_SWITCH", "node1": "a2"},
+               {"id": "B.Q0", "station": "B", "kind": "BREAKER", "node1": "b0", "node2": "b1"},
+               {"id": "B.Q9", "station": "B", "kind": "DISCONNECTOR", "node1": "b1", "node2": "b2"}],
+             "lines": [{"id": "L", "nodes": ["a2", "b2"]}],
+             "sources": [{"node": "a0"}, {"node": "b0"}]}""";
+    private static final double LATENCY_SECONDS = 0.01;
+
+    private final List<Observation> observations = new ArrayList<>();
+    private final List<JsonNode> fieldEvents = new ArrayList<>();
+    private final List<JsonNode> export = new ArrayList<>();
+    private int version;
+
+    ScriptedRecord() {
+        Stream.of("A.Q0", "A.Q9", "A.Q8", "B.Q0", "B.Q9").forEach(device -> reportPosition(0, device, "OPEN"));
+        reportHealthy(60);
+ for (int probe = 0; probe < 300; probe++) {
+            addFieldEvent(probe * 0.2, "echo").put("station", "A");
+            addFieldEvent(probe * 0.2, "echo").put("station", "B");
+        }
+    }
+
+    static long toNanos(double seconds) { return (long) (seconds * 1e9); }
+
+    void closeAtStart(String... devices) { Stream.of(devices).forEach(device -> reportPosition(0, device, "CLOSED")); }
+
+    void reportPosition(double time, String device, String position) {
+        addFieldEvent(time, "device").put("device", device).put("closed", position.equals("CLOSED")).put("position", position);
+    }
+
+    void delayStation(String station, double start, double end, long delayMs) { addObservation(new Observation.TelemetryDelay(station, toNanos(start), toNanos(end), delayMs)); }
+
+    void startClosing(double time, String operationId, String device) {
+        addFieldEvent(time, "commandStarted").put("permitId", operationId).put("device", device).put("close", true);
+    }
+
+    /** Returns a decision on closing {@code device}, with the next version. */
+    ObjectNode createDecision(String outcome, String device, String permitId) {
+        version++;
+        return JsonFiles.createObject().put("decisionId", "d" + version).put("networkVersion", version).put("user", "operator1")
+                .put("requestId", "request" + version).put("outcome", outcome).put("device", device).put("action", "CLOSE").put("permitId", permitId);
+    }
+
+    void decideClose(double time, String outcome, String device, String permitId) { logAndAnswer(time, createDecision(outcome, device, permitId)); }
+
+    void logAndAnswer(double time, ObjectNode decision) {
+        logDecision(decision);
+        answerCommand(time, decision);
+    }
+
+    void logDecision(ObjectNode decision) { export.add(decision); }
+
+    void answerCommand(double time, ObjectNode decision) { addPost(time, "operator1", "/v1/commands", decision, decision); }
+
+    /** Adds a successful request whose reply has {@code id}. */
+    void createResource(double time, String user, String path, Map<String, String> fields, String id) {
+        ObjectNode request = JsonFiles.createObject();
+        fields.forEach(request::put);
+        addPost(time, user, path, request, JsonFiles.createObject().put("id", id));
+    }
+
+    void reportHealthy(double time) {
+        addObservation(new Exchange(toNanos(time), toNanos(time), "r1", "operator1", "GET", "/v1/status", NullNode.getInstance(), 200,
+                JsonFiles.createObject().put("ready", true).put("stationCount", 2).put("freshStationCount", 2)));
+    }
+
+    private void addPost(double time, String user, String path, JsonNode request, JsonNode reply) {
+        addObservation(new Exchange(toNanos(time), toNanos(time + LATENCY_SECONDS), "r1", user, "POST", path, request, 200, reply));
+    }
+
+    void addObservation(Observation observation) { observations.add(observation); }
+
+    private ObjectNode addFieldEvent(double time, String type) {
+        ObjectNode event = JsonFiles.createObject().put("timeNs", toNanos(time)).put("type", type);
+        fieldEvents.add(event);
+        return event;
+    }
+
+    Report checkRecord(Path root) throws IOException {
+        RecordDirectory directory = new RecordDirectory(root);
+        Path fieldDirectory = Files.createDirectories(root.resolve("field"));
+        try (Recorder recorder = new Recorder(directory, fieldDirectory, 0)) { observations.forEach(recorder::addObservation); }
+        Files.writeString(directory.getModelFile(), MODEL);
+        Files.write(fieldDirectory.resolve("simulator.jsonl"), fieldEvents.stream().map(JsonNode::toString).toList());
+        Files.write(directory.getExportFile("r1"), export.stream().map(JsonNode::toString).toList());
+        return RecordChecker.checkRecord(directory);
+    }
+}
