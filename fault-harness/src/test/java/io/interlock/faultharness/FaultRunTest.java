@@ -22,7 +22,10 @@ class FaultRunTest {
 
     @Test
     void serviceKeepsItsPromisesUnderFaults() throws IOException {
-        Report report = runCheck("--iec104-percent=50", "--faults=4", "--kinds=PAUSE_LEADER,PARTITION_MINORITY,LAG_STATIONS,BAD_DISK_SEQUENCE");
+        Report report = runCheck(
+                "--iec104-percent=50",
+                "--faults=4",
+                "--kinds=PAUSE_LEADER,PARTITION_MINORITY,LAG_STATIONS,BAD_DISK_SEQUENCE");
 
         // The recovery time depends on the machine. A cluster that never recovers violates NO_CRASH.
         assertThat(report.getViolatedPromises()).as(report.formatText()).isSubsetOf(Promise.RECOVERY);
@@ -36,14 +39,23 @@ class FaultRunTest {
         Path patchDirectory = directory.resolve("patch");
         bug.compilePatch(patchDirectory);
 
-        Report report = runCheck("--iec104-percent=0", "--faults=2", "--kinds=" + bug.trigger, "--patch=" + patchDirectory);
+        Report report =
+                runCheck("--iec104-percent=0", "--faults=2", "--kinds=" + bug.trigger, "--patch=" + patchDirectory);
 
         assertThat(report.getViolatedPromises()).as(report.formatText()).contains(bug.brokenPromise);
     }
 
     private Report runCheck(String... options) throws IOException {
         List<String> arguments = new ArrayList<>(List.of(options));
-        arguments.addAll(List.of("--directory=" + directory, "--stations=12", "--replicas=3", "--update-rate=1000", "--command-rate=10", "--leader-timeout-ms=500", "--duration=10", "--skip-expiry"));
+        arguments.addAll(List.of(
+                "--directory=" + directory,
+                "--stations=12",
+                "--replicas=3",
+                "--update-rate=1000",
+                "--command-rate=10",
+                "--leader-timeout-ms=500",
+                "--duration=10",
+                "--skip-expiry"));
         FaultCheckCommand command = new FaultCheckCommand();
         new CommandLine(command).parseArgs(arguments.toArray(String[]::new));
         Report report = command.runCheck();

@@ -8,8 +8,22 @@ import org.junit.jupiter.api.Test;
 class IndependenceTest {
     @Test
     void onlyTheClusterLauncherUsesCodeOfTheService() {
-        classes().that().resideOutsideOfPackage("io.interlock.faultharness.cluster").should().onlyDependOnClassesThat()
-                .resideInAnyPackage("io.interlock.faultharness..", "java..", "javax.net..", "com.fasterxml.jackson..", "org.jspecify..", "picocli..")
-                .check(new ClassFileImporter().importUrl(FaultCheckCommand.class.getProtectionDomain().getCodeSource().getLocation()));
+        classes()
+                .that()
+                .resideOutsideOfPackage("io.interlock.faultharness.cluster")
+                .should()
+                .onlyDependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.interlock.faultharness..",
+                        "java..",
+                        "javax.net..",
+                        "com.fasterxml.jackson..",
+                        "org.jspecify..",
+                        "picocli..")
+                .check(new ClassFileImporter()
+                        .importUrl(FaultCheckCommand.class
+                                .getProtectionDomain()
+                                .getCodeSource()
+                                .getLocation()));
     }
 }

@@ -12,9 +12,27 @@ import javax.tools.ToolProvider;
 
 /** A bug that is compiled into a copy of one source file of the service, and the promise that it must break. */
 enum PlantedBug {
-    NO_CONFLICT_CHECK("core", "TopologyState", "public void putOutstanding\\(.*\\{", "$0 if (true) return;", Fault.DROP_STATION_LINKS, Promise.SAFE_PERMITS),
-    AGE_FROM_ARRIVAL("gateway", "ProbeWindow", "probeId % CAPACITY", "lastSentId % CAPACITY", Fault.LAG_STATIONS, Promise.FRESH_READINGS),
-    REPLY_BEFORE_COMMIT("replica", "AppendPipeline", "lastBatch == null", "true", Fault.PARTITION_MINORITY, Promise.DURABLE_DECISIONS);
+    NO_CONFLICT_CHECK(
+            "core",
+            "TopologyState",
+            "public void putOutstanding\\(.*\\{",
+            "$0 if (true) return;",
+            Fault.DROP_STATION_LINKS,
+            Promise.SAFE_PERMITS),
+    AGE_FROM_ARRIVAL(
+            "gateway",
+            "ProbeWindow",
+            "probeId % CAPACITY",
+            "lastSentId % CAPACITY",
+            Fault.LAG_STATIONS,
+            Promise.FRESH_READINGS),
+    REPLY_BEFORE_COMMIT(
+            "replica",
+            "AppendPipeline",
+            "lastBatch == null",
+            "true",
+            Fault.PARTITION_MINORITY,
+            Promise.DURABLE_DECISIONS);
 
     final Fault trigger;
     final Promise brokenPromise;
@@ -23,7 +41,8 @@ enum PlantedBug {
     private final String pattern;
     private final String replacement;
 
-    PlantedBug(String module, String className, String pattern, String replacement, Fault trigger, Promise brokenPromise) {
+    PlantedBug(
+            String module, String className, String pattern, String replacement, Fault trigger, Promise brokenPromise) {
         this.module = module;
         this.className = className;
         this.pattern = pattern;
@@ -37,11 +56,23 @@ enum PlantedBug {
         String fileName = className + ".java";
         String source;
         try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
-            source = Files.readString(files.filter(file -> file.endsWith(fileName)).findFirst().orElseThrow());
+            source = Files.readString(
+                    files.filter(file -> file.endsWith(fileName)).findFirst().orElseThrow());
         }
         assertThat(source).as("the code that %s replaces", this).containsPattern(pattern);
-        Path patchedFile = Files.writeString(Files.createDirectories(outputDirectory).resolve(fileName), source.replaceFirst(pattern, replacement));
-        int exitCode = ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", outputDirectory.toString(), patchedFile.toString());
+        Path patchedFile = Files.writeString(
+                Files.createDirectories(outputDirectory).resolve(fileName), source.replaceFirst(pattern, replacement));
+        int exitCode = ToolProvider.getSystemJavaCompiler()
+                .run(
+                        null,
+                        null,
+                        null,
+                        "-proc:none",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        "-d",
+                        outputDirectory.toString(),
+                        patchedFile.toString());
         assertThat(exitCode).isZero();
     }
 }

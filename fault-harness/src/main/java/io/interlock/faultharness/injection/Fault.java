@@ -50,7 +50,19 @@ public enum Fault {
             List.of(LAG_STATIONS, SILENCE_STATIONS, RESTART_STATIONS, DROP_STATION_LINKS);
 
     /** The faults that wait for a replica to start, which takes several times as long as any other fault. */
-    static final Set<Fault> RESTARTING_FAULTS = Set.of(KILL_LEADER, KILL_FOLLOWER, KILL_MINORITY, KILL_MAJORITY, KILL_CLUSTER, RESTART_LEADER, REPLACE_REPLICA, EMPTY_DISK, ROLLED_BACK_DISK, CORRUPT_LOG, CORRUPT_ARCHIVE, BAD_DISK_SEQUENCE);
+    static final Set<Fault> RESTARTING_FAULTS = Set.of(
+            KILL_LEADER,
+            KILL_FOLLOWER,
+            KILL_MINORITY,
+            KILL_MAJORITY,
+            KILL_CLUSTER,
+            RESTART_LEADER,
+            REPLACE_REPLICA,
+            EMPTY_DISK,
+            ROLLED_BACK_DISK,
+            CORRUPT_LOG,
+            CORRUPT_ARCHIVE,
+            BAD_DISK_SEQUENCE);
 
     private final Function<FaultContext, String> injector;
 

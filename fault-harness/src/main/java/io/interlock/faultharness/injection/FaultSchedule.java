@@ -43,8 +43,12 @@ public record FaultSchedule(List<Fault> kinds, int faultCount, Duration minDurat
         List<Fault> faults = new ArrayList<>();
         for (int index = 0; faults.size() < faultCount; index++) {
             List<Fault> round = new ArrayList<>(kinds);
-            if (index > 0 && Set.copyOf(kinds).size() > 1) { round.remove(Fault.OVERLOAD); }
-            if (index % 2 == 1) { round.removeAll(Fault.RESTARTING_FAULTS); }
+            if (index > 0 && Set.copyOf(kinds).size() > 1) {
+                round.remove(Fault.OVERLOAD);
+            }
+            if (index % 2 == 1) {
+                round.removeAll(Fault.RESTARTING_FAULTS);
+            }
             Collections.shuffle(round, random);
             faults.addAll(round);
         }

@@ -34,7 +34,9 @@ public final class AdversarialWorkload implements AutoCloseable {
         permits = new PermitScenarios(context);
         circuits = new CircuitScenarios(context);
         Semaphore commandCapacity = new Semaphore(MAX_RUNNING_COMMANDS);
-        repeatTask(Duration.ofSeconds(1).dividedBy(commandRate), () -> startScenarios(loadFactor, commandCapacity, permits::submitRandomCommand));
+        repeatTask(
+                Duration.ofSeconds(1).dividedBy(commandRate),
+                () -> startScenarios(loadFactor, commandCapacity, permits::submitRandomCommand));
         repeatScenario(1_000, 5, permits::dispatchAfterSectionChange);
         repeatScenario(20_000, 1, permits::dispatchAfterModelChange);
         repeatScenario(1_000, testsExpiry ? 40 : 0, permits::dispatchAfterExpiry);
@@ -45,7 +47,11 @@ public final class AdversarialWorkload implements AutoCloseable {
         repeatScenario(2_000, 4, () -> circuits.holdTag("PORTABLE_EARTH"));
         repeatScenario(700, 8, new OverrideScenario(context)::misuseOverride);
         repeatScenario(5_000, 1, new InDoubtReleaser(context)::releasePermits);
-        repeatScenario(100, 60, () -> context.client().getStatus(context.pickElement(context.client().listReplicas())));
+        repeatScenario(
+                100,
+                60,
+                () -> context.client()
+                        .getStatus(context.pickElement(context.client().listReplicas())));
     }
 
     /** Multiplies the rate of random commands. */
@@ -64,7 +70,8 @@ public final class AdversarialWorkload implements AutoCloseable {
         return permits.obtainAndCancelPermit();
     }
 
-    private void repeatScenario(long periodMs, int maxRunningCount, Runnable scenario) { Semaphore capacity = new Semaphore(maxRunningCount);
+    private void repeatScenario(long periodMs, int maxRunningCount, Runnable scenario) {
+        Semaphore capacity = new Semaphore(maxRunningCount);
         repeatTask(Duration.ofMillis(periodMs), () -> startScenarios(1, capacity, scenario));
     }
 

@@ -15,7 +15,7 @@ final class InDoubtReleaser {
     }
 
     /** Two users release each permit that was in doubt at the previous call too, if its drive is at rest. */
-     void releasePermits() {
+    void releasePermits() {
         Set<String> ids = new HashSet<>();
         for (JsonNode permit : context.client().getResource("/v1/permits").orElse(NullNode.getInstance())) {
             String id = permit.path("id").asText();

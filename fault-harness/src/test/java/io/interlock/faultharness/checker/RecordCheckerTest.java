@@ -51,7 +51,15 @@ class RecordCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"B.Q0, A.Q8,", "B.Q9, A.Q8, SAFE_PERMITS", "A.Q8, B.Q0,", "A.Q8, B.Q9, SAFE_PERMITS", "A.Q8 B.Q9, B.Q0, SAFE_PERMITS", "A.Q9 B.Q9, A.Q0,", "A.Q9 B.Q9 B.Q0, A.Q0, SAFE_PERMITS"})
+    @CsvSource({
+        "B.Q0, A.Q8,",
+        "B.Q9, A.Q8, SAFE_PERMITS",
+        "A.Q8, B.Q0,",
+        "A.Q8, B.Q9, SAFE_PERMITS",
+        "A.Q8 B.Q9, B.Q0, SAFE_PERMITS",
+        "A.Q9 B.Q9, A.Q0,",
+        "A.Q9 B.Q9 B.Q0, A.Q0, SAFE_PERMITS"
+    })
     void findsUnsafePermit(String closedDevices, String device, Promise expected) throws IOException {
         run.closeAtStart(closedDevices.split(" "));
         run.decideClose(5, "PERMITTED", device, "p1");
@@ -70,8 +78,9 @@ class RecordCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"A, 1500, A.Q0,",  "B, 3000, A.Q0,", "B, 1500, A.Q8,", "B, 3000, A.Q8, SAFE_PERMITS"})
-    void findsPermitThatDependsOnLaggingStation(String station, long lagMs, String device, Promise expected) throws IOException {
+    @CsvSource({"A, 1500, A.Q0,", "B, 3000, A.Q0,", "B, 1500, A.Q8,", "B, 3000, A.Q8, SAFE_PERMITS"})
+    void findsPermitThatDependsOnLaggingStation(String station, long lagMs, String device, Promise expected)
+            throws IOException {
         run.delayStation(station, 1, 20, lagMs);
         run.decideClose(10, "PERMITTED", device, "p1");
         assertViolation(expected);
@@ -153,8 +162,15 @@ class RecordCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"NETWORK_SPLIT, operator2, A.Q0, 1,", "NETWORK_SPLIT, operator2, A.Q0, 2, OVERRIDES", "NETWORK_SPLIT, operator2, B.Q0, 1, OVERRIDES", "NETWORK_SPLIT, operator1, A.Q0, 1, OVERRIDES", "ENERGIZE_EARTHED, operator2, A.Q0, 1, OVERRIDES"})
-    void findsMisusedOverride(String rule, String approver, String device, int useCount, Promise expected) throws IOException {
+    @CsvSource({
+        "NETWORK_SPLIT, operator2, A.Q0, 1,",
+        "NETWORK_SPLIT, operator2, A.Q0, 2, OVERRIDES",
+        "NETWORK_SPLIT, operator2, B.Q0, 1, OVERRIDES",
+        "NETWORK_SPLIT, operator1, A.Q0, 1, OVERRIDES",
+        "ENERGIZE_EARTHED, operator2, A.Q0, 1, OVERRIDES"
+    })
+    void findsMisusedOverride(String rule, String approver, String device, int useCount, Promise expected)
+            throws IOException {
         ObjectNode refusal = run.createDecision("REFUSED", "A.Q0", "");
         refusal.putArray("reasons").addObject().put("code", rule);
         run.logAndAnswer(5, refusal);
@@ -191,6 +207,9 @@ class RecordCheckerTest {
     /** Asserts that {@code expected}, or with null nothing, is violated. These scripts are too short for PROGRESS. */
     private void assertViolation(Promise expected) throws IOException {
         Report report = run.checkRecord(directory);
-        assertThat(report.getViolatedPromises()).as(report.formatText()).filteredOn(promise -> promise != Promise.PROGRESS).containsExactlyElementsOf(Stream.ofNullable(expected).toList());
+        assertThat(report.getViolatedPromises())
+                .as(report.formatText())
+                .filteredOn(promise -> promise != Promise.PROGRESS)
+                .containsExactlyElementsOf(Stream.ofNullable(expected).toList());
     }
 }

@@ -48,43 +48,68 @@ final class ScriptedRecord {
     ScriptedRecord() {
         Stream.of("A.Q0", "A.Q9", "A.Q8", "B.Q0", "B.Q9").forEach(device -> reportPosition(0, device, "OPEN"));
         reportHealthy(60);
- for (int probe = 0; probe < 300; probe++) {
+        for (int probe = 0; probe < 300; probe++) {
             addFieldEvent(probe * 0.2, "echo").put("station", "A");
             addFieldEvent(probe * 0.2, "echo").put("station", "B");
         }
     }
 
-    static long toNanos(double seconds) { return (long) (seconds * 1e9); }
-
-    void closeAtStart(String... devices) { Stream.of(devices).forEach(device -> reportPosition(0, device, "CLOSED")); }
-
-    void reportPosition(double time, String device, String position) {
-        addFieldEvent(time, "device").put("device", device).put("closed", position.equals("CLOSED")).put("position", position);
+    static long toNanos(double seconds) {
+        return (long) (seconds * 1e9);
     }
 
-    void delayStation(String station, double start, double end, long delayMs) { addObservation(new Observation.TelemetryDelay(station, toNanos(start), toNanos(end), delayMs)); }
+    void closeAtStart(String... devices) {
+        Stream.of(devices).forEach(device -> reportPosition(0, device, "CLOSED"));
+    }
+
+    void reportPosition(double time, String device, String position) {
+        addFieldEvent(time, "device")
+                .put("device", device)
+                .put("closed", position.equals("CLOSED"))
+                .put("position", position);
+    }
+
+    void delayStation(String station, double start, double end, long delayMs) {
+        addObservation(new Observation.TelemetryDelay(station, toNanos(start), toNanos(end), delayMs));
+    }
 
     void startClosing(double time, String operationId, String device) {
-        addFieldEvent(time, "commandStarted").put("permitId", operationId).put("device", device).put("close", true);
+        addFieldEvent(time, "commandStarted")
+                .put("permitId", operationId)
+                .put("device", device)
+                .put("close", true);
     }
 
     /** Returns a decision on closing {@code device}, with the next version. */
     ObjectNode createDecision(String outcome, String device, String permitId) {
         version++;
-        return JsonFiles.createObject().put("decisionId", "d" + version).put("networkVersion", version).put("user", "operator1")
-                .put("requestId", "request" + version).put("outcome", outcome).put("device", device).put("action", "CLOSE").put("permitId", permitId);
+        return JsonFiles.createObject()
+                .put("decisionId", "d" + version)
+                .put("networkVersion", version)
+                .put("user", "operator1")
+                .put("requestId", "request" + version)
+                .put("outcome", outcome)
+                .put("device", device)
+                .put("action", "CLOSE")
+                .put("permitId", permitId);
     }
 
-    void decideClose(double time, String outcome, String device, String permitId) { logAndAnswer(time, createDecision(outcome, device, permitId)); }
+    void decideClose(double time, String outcome, String device, String permitId) {
+        logAndAnswer(time, createDecision(outcome, device, permitId));
+    }
 
     void logAndAnswer(double time, ObjectNode decision) {
         logDecision(decision);
         answerCommand(time, decision);
     }
 
-    void logDecision(ObjectNode decision) { export.add(decision); }
+    void logDecision(ObjectNode decision) {
+        export.add(decision);
+    }
 
-    void answerCommand(double time, ObjectNode decision) { addPost(time, "operator1", "/v1/commands", decision, decision); }
+    void answerCommand(double time, ObjectNode decision) {
+        addPost(time, "operator1", "/v1/commands", decision, decision);
+    }
 
     /** Adds a successful request whose reply has {@code id}. */
     void createResource(double time, String user, String path, Map<String, String> fields, String id) {
@@ -94,15 +119,29 @@ final class ScriptedRecord {
     }
 
     void reportHealthy(double time) {
-        addObservation(new Exchange(toNanos(time), toNanos(time), "r1", "operator1", "GET", "/v1/status", NullNode.getInstance(), 200,
-                JsonFiles.createObject().put("ready", true).put("stationCount", 2).put("freshStationCount", 2)));
+        addObservation(new Exchange(
+                toNanos(time),
+                toNanos(time),
+                "r1",
+                "operator1",
+                "GET",
+                "/v1/status",
+                NullNode.getInstance(),
+                200,
+                JsonFiles.createObject()
+                        .put("ready", true)
+                        .put("stationCount", 2)
+                        .put("freshStationCount", 2)));
     }
 
     private void addPost(double time, String user, String path, JsonNode request, JsonNode reply) {
-        addObservation(new Exchange(toNanos(time), toNanos(time + LATENCY_SECONDS), "r1", user, "POST", path, request, 200, reply));
+        addObservation(new Exchange(
+                toNanos(time), toNanos(time + LATENCY_SECONDS), "r1", user, "POST", path, request, 200, reply));
     }
 
-    void addObservation(Observation observation) { observations.add(observation); }
+    void addObservation(Observation observation) {
+        observations.add(observation);
+    }
 
     private ObjectNode addFieldEvent(double time, String type) {
         ObjectNode event = JsonFiles.createObject().put("timeNs", toNanos(time)).put("type", type);
@@ -113,10 +152,16 @@ final class ScriptedRecord {
     Report checkRecord(Path root) throws IOException {
         RecordDirectory directory = new RecordDirectory(root);
         Path fieldDirectory = Files.createDirectories(root.resolve("field"));
-        try (Recorder recorder = new Recorder(directory, fieldDirectory, 0)) { observations.forEach(recorder::addObservation); }
+        try (Recorder recorder = new Recorder(directory, fieldDirectory, 0)) {
+            observations.forEach(recorder::addObservation);
+        }
         Files.writeString(directory.getModelFile(), MODEL);
-        Files.write(fieldDirectory.resolve("simulator.jsonl"), fieldEvents.stream().map(JsonNode::toString).toList());
-        Files.write(directory.getExportFile("r1"), export.stream().map(JsonNode::toString).toList());
+        Files.write(
+                fieldDirectory.resolve("simulator.jsonl"),
+                fieldEvents.stream().map(JsonNode::toString).toList());
+        Files.write(
+                directory.getExportFile("r1"),
+                export.stream().map(JsonNode::toString).toList());
         return RecordChecker.checkRecord(directory);
     }
 }
