@@ -22,15 +22,18 @@ public final class InitialUsers {
     /** The content of {@code tokens.json}: the generated tokens by user name, and the simulator's. */
     record TokenFile(Map<String, String> users, String simulator) {}
 
-    /** Adds {@code operator1} to {@code operator60}, two supervisors and two administrators. */
+    /** Adds {@code operator1} to {@code operator60}, two supervisors, and {@code admin1} and {@code admin2} unless they exist. */
     public InitialUsers addSimulationUsers() {
         for (int number = 1; number <= SIMULATION_OPERATOR_COUNT; number++) {
             addUser("operator" + number, Role.OPERATOR);
         }
         addUser("supervisor1", Role.SUPERVISOR);
         addUser("supervisor2", Role.SUPERVISOR);
-        addUser("admin1", Role.ADMINISTRATOR);
-        addUser("admin2", Role.ADMINISTRATOR);
+        for (String name : List.of("admin1", "admin2")) {
+            if (!accounts.containsKey(name)) {
+                addUser(name, Role.ADMINISTRATOR);
+            }
+        }
         return this;
     }
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Drives {@code up} and {@code audit} through the documented names only, without the product's client. */
+/** Drives {@code up}, {@code init} and {@code audit} through the documented names only, without the product's client. */
 class UpCommandTest {
     @TempDir
     Path directory;
@@ -94,6 +94,22 @@ class UpCommandTest {
                         .output())
                 .contains("B.Q9", "B.missing");
         assertThat(clusterDirectory).doesNotExist();
+    }
+
+    @Test
+    void initializesTrialWithoutGeneratingATokenForAHashedAdministrator() {
+        Cli.runSuccessfully(
+                "init",
+                "--model=" + modelFile,
+                "--directory=" + clusterDirectory,
+                "--replicas=main1,backup1,third1",
+                "--gateways=main2,backup2",
+                "--simulator=field1",
+                "--administrators=admin1=" + "0".repeat(64));
+        assertThat(Json.read(clusterDirectory.resolve("tokens.json"), JsonNode.class).path("users").fieldNames())
+                .toIterable()
+                .contains("operator1", "admin2")
+                .doesNotContain("admin1");
     }
 
     private void startCluster() throws IOException {
