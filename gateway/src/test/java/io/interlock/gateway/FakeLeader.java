@@ -123,7 +123,9 @@ final class FakeLeader implements ConnectionHandler {
     @Override
     public void onFrame(byte[] payload) {
         GatewayToReplica message = BinaryCodec.decode(payload, GatewayToReplica.class);
-        if (message instanceof CatalogRequest) {
+        if (message instanceof GatewayToReplica.KeepAlive) {
+            sendMessage(new ReplicaToGateway.KeepAliveReply());
+        } else if (message instanceof CatalogRequest) {
             sendMessage(catalog);
         } else if (message instanceof ReportBatch batch && batch.catalogId().equals(catalog.catalogId())) {
             batches.add(batch);

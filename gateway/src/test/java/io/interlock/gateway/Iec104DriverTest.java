@@ -65,6 +65,16 @@ class Iec104DriverTest extends SimulatedGatewayTest {
         return requests.getFirst();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3600, 6800, 15_000})
+    void recoversFromAPartitionDespiteRetransmissionBackoff(int partitionMs) {
+        world.partition("g1", "A");
+        runForMs(partitionMs);
+        world.healWithBackoff();
+        runForMs(3500);
+        assertThat(leader.getAgeMs("A")).isLessThan(2000);
+    }
+
     @Nested
     class Readings {
         @ParameterizedTest

@@ -114,6 +114,18 @@ class StationLinkTest extends SimulatedGatewayTest {
         }
 
         @Test
+        void failsOverAtOnceToAFollowerThatWasPartitioned() {
+            world.partition("g1", "r2");
+            runForMs(15_000);
+            world.healWithBackoff();
+            runForMs(2500);
+            leader.term = 0;
+            follower.term = 2;
+            runForMs(250);
+            assertThat(follower.getWatermarks("A")).isNotEmpty();
+        }
+
+        @Test
         void replacesTooManyUnsentChangesByAGapAndASnapshot() {
             station.sendUpdates(0, createToggles(5001));
             runForMs(10);

@@ -226,6 +226,19 @@ class FieldTest {
     }
 
     @Test
+    void replacesLinkThatAPartitionHasStalled() {
+        startField(false);
+        gateway.sendProbe();
+        runForMs(100);
+        world.partition("stations", "g1");
+        setPosition("Q0", Indication.OPEN);
+        runForMs(15_000);
+        world.healWithBackoff();
+        runForMs(3000);
+        assertThat(gateway.values).containsEntry("Q0", SWITCH_STATE_OPEN_VALUE);
+    }
+
+    @Test
     void stopsStationsWithoutGridProcess() {
         startField(false);
         gridProcess.kill();

@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
  * time, and a timeout ends the connection: a late reply would otherwise count for a later request.
  */
 final class Interrogation {
-    private static final long TIMEOUT_SECONDS = 10;
+    /** Shortly after TCP's retransmission at about 6 s. The next one, at 13 s, would delay the recovery from a partition. */
+    private static final long TIMEOUT_SECONDS = 8;
 
     /** Limits the additional interrogations that a chattering contact can cause. */
     private static final long MIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);

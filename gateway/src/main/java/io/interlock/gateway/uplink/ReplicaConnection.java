@@ -20,11 +20,13 @@ import org.slf4j.LoggerFactory;
 final class ReplicaConnection implements ConnectionHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaConnection.class);
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_IDLE_CHECKS = 4;
 
     private final String id;
     private final Uplink uplink;
     private @Nullable Connection connection;
     private boolean isFailureLogged;
+    private int idleCheckCount;
 
     ReplicaConnection(String id, Uplink uplink) {
         this.id = id;
@@ -52,6 +54,13 @@ final class ReplicaConnection implements ConnectionHandler {
         }
     }
 
+    /** Replaces a connection whose keep-alives get no reply, before a failover depends on it. */
+    void checkIdleTimeout() {
+        if (connection != null && ++idleCheckCount > MAX_IDLE_CHECKS) {
+            connection.close("no reply to " + MAX_IDLE_CHECKS + " keep-alives");
+        }
+    }
+
     void close(String reason) {
         if (connection != null) {
             connection.close(reason);
@@ -62,10 +71,12 @@ final class ReplicaConnection implements ConnectionHandler {
     public void onOpen(Connection openedConnection) {
         connection = openedConnection;
         isFailureLogged = false;
+        idleCheckCount = 0;
     }
 
     @Override
     public void onFrame(byte[] payload) {
+        idleCheckCount = 0;
         uplink.onMessage(this, BinaryCodec.decode(payload, ReplicaToGateway.class));
     }
 

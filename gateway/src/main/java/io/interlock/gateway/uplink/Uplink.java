@@ -120,6 +120,7 @@ public final class Uplink {
             return;
         }
         switch (message) {
+            case ReplicaToGateway.KeepAliveReply reply -> {}
             case LeaderHeartbeat heartbeat -> onHeartbeat(sender, heartbeat);
             case Catalog catalog -> onCatalog(sender, catalog);
             case BatchCommitted committed -> {
@@ -224,6 +225,9 @@ public final class Uplink {
             replicas.forEach(replica -> replica.close("no leader responded within the timeout"));
         } else {
             replicas.forEach(replica -> replica.sendMessage(new KeepAlive()));
+            replicas.stream()
+                    .filter(replica -> leader == null || !leader.connection.equals(replica))
+                    .forEach(ReplicaConnection::checkIdleTimeout);
         }
     }
 }

@@ -13,7 +13,7 @@ import java.util.List;
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
 })
 public sealed interface GatewayToReplica {
-    /** Sent to every replica and ignored by it. It makes TCP detect a half-open connection. */
+    /** Sent to every replica, which answers it, so that both ends detect a half-open connection. */
     record KeepAlive() implements GatewayToReplica {}
 
     /** Requests the current {@link ReplicaToGateway.Catalog}, after a heartbeat named the unknown {@code catalogId}. */

@@ -5,9 +5,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.telemetry.FieldCommand;
 import java.util.List;
 
-/** A message from the leader to a gateway. */
+/** A message from a replica to a gateway. A follower sends only {@link KeepAliveReply}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
+    @JsonSubTypes.Type(value = ReplicaToGateway.KeepAliveReply.class, name = "keepAliveReply"),
     @JsonSubTypes.Type(value = ReplicaToGateway.LeaderHeartbeat.class, name = "leaderHeartbeat"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Catalog.class, name = "catalog"),
     @JsonSubTypes.Type(value = ReplicaToGateway.BatchCommitted.class, name = "batchCommitted"),
@@ -17,6 +18,9 @@ import java.util.List;
 public sealed interface ReplicaToGateway {
     /** The frame limit in both directions. */
     int MAX_FRAME_BYTES = 64 << 20;
+
+    /** Answers a {@link GatewayToReplica.KeepAlive}. */
+    record KeepAliveReply() implements ReplicaToGateway {}
 
     /**
      * Announces the leader and its log time. The leader sends it as soon as it has committed an entry in {@code term},

@@ -113,12 +113,12 @@ public final class GatewayEndpoint implements CommitListener {
     }
 
     void handleMessage(GatewaySession session, GatewayToReplica message, int frameBytes) {
-        if (leadership != null) {
-            switch (message) {
-                case GatewayToReplica.KeepAlive keepAlive -> {}
-                case GatewayToReplica.CatalogRequest request -> sendCatalog(leadership.catalog(), session);
-                case ReportBatch batch -> handleBatch(leadership, session, batch, frameBytes);
-            }
+        if (message instanceof GatewayToReplica.KeepAlive) {
+            session.sendMessage(new ReplicaToGateway.KeepAliveReply());
+        } else if (leadership != null && message instanceof GatewayToReplica.CatalogRequest) {
+            sendCatalog(leadership.catalog(), session);
+        } else if (leadership != null && message instanceof ReportBatch batch) {
+            handleBatch(leadership, session, batch, frameBytes);
         }
     }
 

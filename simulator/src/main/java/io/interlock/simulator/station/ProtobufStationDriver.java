@@ -35,11 +35,15 @@ public final class ProtobufStationDriver implements StationDriver {
     private static final Framing FRAMING = Framing.ofLengthPrefix(StationProtocol.MAX_FRAME_BYTES);
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_UPDATES_PER_FRAME = 10_000;
+    private static final long LINK_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The probe timeout is counted in checks and not in time, so that a pause of this process closes no link. */
+    private static final int PROBE_TIMEOUT_CHECKS = 5;
 
     private final Station station;
     private final CommandProcessor commands;
     private final List<GatewayLink> links = new ArrayList<>();
-    private final List<Cancellable> reconnectors = new ArrayList<>();
+    private final List<Cancellable> tasks = new ArrayList<>();
     private final PointUpdates.Builder queuedUpdates = PointUpdates.newBuilder();
     private long lastSequence;
 
@@ -51,9 +55,11 @@ public final class ProtobufStationDriver implements StationDriver {
             GatewayLink link = new GatewayLink(gateway.id());
             links.add(link);
             Identity peer = new Identity(Identity.Role.GATEWAY, gateway.id());
-            reconnectors.add(Reconnector.start(
+            tasks.add(Reconnector.start(
                     network, station.getLoop(), gateway.address(), peer, FRAMING, RETRY_DELAY_NS, link));
         }
+        tasks.add(station.getLoop()
+                .schedulePeriodically(LINK_CHECK_INTERVAL_NS, () -> links.forEach(GatewayLink::checkProbeTimeout)));
     }
 
     @Override
@@ -88,7 +94,7 @@ public final class ProtobufStationDriver implements StationDriver {
 
     @Override
     public void close() {
-        reconnectors.forEach(Cancellable::cancel);
+        tasks.forEach(Cancellable::cancel);
         dropLinks(null);
     }
 
@@ -133,6 +139,8 @@ public final class ProtobufStationDriver implements StationDriver {
         private final String gatewayId;
         private @Nullable ImpairedConnection connection;
         private boolean isSubscribed;
+        /** Zero until the first probe of a connection. */
+        private int remainingCheckCount;
 
         GatewayLink(String gatewayId) {
             this.gatewayId = gatewayId;
@@ -157,6 +165,7 @@ public final class ProtobufStationDriver implements StationDriver {
                     isSubscribed = true;
                 }
                 case PROBE -> {
+                    remainingCheckCount = PROBE_TIMEOUT_CHECKS;
                     if (isSubscribed) {
                         echoProbe(output, message.getProbe().getId());
                     }
@@ -179,6 +188,14 @@ public final class ProtobufStationDriver implements StationDriver {
             }
             connection = null;
             isSubscribed = false;
+            remainingCheckCount = 0;
+        }
+
+        /** Replaces a silent connection, which TCP's retransmission backoff would stall long after a partition. */
+        void checkProbeTimeout() {
+            if (remainingCheckCount > 0 && --remainingCheckCount == 0) {
+                onClose("no probe arrived within the timeout");
+            }
         }
 
         private void echoProbe(ImpairedConnection output, long probeId) {

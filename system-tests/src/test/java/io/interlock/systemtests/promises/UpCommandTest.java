@@ -106,7 +106,9 @@ class UpCommandTest {
                 "--gateways=main2,backup2",
                 "--simulator=field1",
                 "--administrators=admin1=" + "0".repeat(64));
-        assertThat(Json.read(clusterDirectory.resolve("tokens.json"), JsonNode.class).path("users").fieldNames())
+        assertThat(Json.read(clusterDirectory.resolve("tokens.json"), JsonNode.class)
+                        .path("users")
+                        .fieldNames())
                 .toIterable()
                 .contains("operator1", "admin2")
                 .doesNotContain("admin1");

@@ -118,8 +118,8 @@ final class FaultInjector {
                 applyFault(
                         () -> replica.getLogStorage().setMaxLatencyNs(MILLISECONDS.toNanos(random.nextInt(5, 300))),
                         () -> replica.getLogStorage().setMaxLatencyNs(NORMAL_LATENCY_NS));
-            case ISOLATE_REPLICA -> applyFault(() -> cluster.group.isolateReplica(replica), world::heal);
-            case BLOCK_ONE_WAY -> applyFault(() -> blockOneWay(replica.getId()), world::heal);
+            case ISOLATE_REPLICA -> applyFault(() -> cluster.group.isolateReplica(replica), world::healWithBackoff);
+            case BLOCK_ONE_WAY -> applyFault(() -> blockOneWay(replica.getId()), world::healWithBackoff);
             case SLOW_NETWORK ->
                 applyFault(
                         () -> world.setLatency(NORMAL_LATENCY_NS, MAX_LATENCY_NS),
@@ -136,7 +136,8 @@ final class FaultInjector {
                 applyFault(cluster.getGatewayProcess(gateway)::pause, cluster.getGatewayProcess(gateway)::resume);
             case ISOLATE_GATEWAY ->
                 applyFault(
-                        () -> world.partition(gateway, random.nextBoolean() ? station : replica.getId()), world::heal);
+                        () -> world.partition(gateway, random.nextBoolean() ? station : replica.getId()),
+                        world::healWithBackoff);
             case SILENCE_STATION ->
                 applyFault(
                         () -> cluster.impairStation(station, true, 0), () -> cluster.impairStation(station, false, 0));

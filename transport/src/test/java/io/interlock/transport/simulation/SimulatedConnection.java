@@ -94,7 +94,7 @@ final class SimulatedConnection implements Connection {
     }
 
     private void deliverSegments() {
-        if (world.isBlocked(peer.process, process)) {
+        if (isAwaitingHealing || world.isBlocked(peer.process, process)) {
             retryAfterHealing();
             return;
         }

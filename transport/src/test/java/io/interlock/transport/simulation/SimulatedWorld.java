@@ -10,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,6 +18,10 @@ import java.util.random.RandomGenerator;
  * exception from any task propagates to the caller of {@link #runFor} or {@link #runUntil}.
  */
 public final class SimulatedWorld {
+    private static final long MIN_RETRANSMISSION_TIMEOUT_NS = 200_000_000;
+
+    private record Retransmission(long sinceNs, Runnable task) {}
+
     private record Event(long timeNs, long sequence, Runnable task) {}
 
     private record Route(String fromHost, String toHost) {}
@@ -24,7 +29,7 @@ public final class SimulatedWorld {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparingLong(Event::sequence));
     private final Set<Route> blockedRoutes = new HashSet<>();
-    private final List<Runnable> retransmissions = new ArrayList<>();
+    private final List<Retransmission> retransmissions = new ArrayList<>();
     private final List<RuntimeException> frameErrors = new ArrayList<>();
     private final SplittableRandom random;
     final Map<String, SimulatedNetwork.Listener> listeners = new HashMap<>();
@@ -74,10 +79,29 @@ public final class SimulatedWorld {
         block(secondHost, firstHost);
     }
 
+    /** Ends all partitions, and delivers the held frames at once. */
     public void heal() {
+        healPartitions(heldNs -> 0);
+    }
+
+    /** Ends all partitions. A connection with held frames stays stalled until TCP's next retransmission. */
+    public void healWithBackoff() {
+        healPartitions(SimulatedWorld::computeBackoffNs);
+    }
+
+    private void healPartitions(LongUnaryOperator delayByHeldNs) {
         blockedRoutes.clear();
-        retransmissions.forEach(task -> schedule(drawLatencyNs(), task));
+        retransmissions.forEach(
+                held -> schedule(drawLatencyNs() + delayByHeldNs.applyAsLong(timeNs - held.sinceNs()), held.task()));
         retransmissions.clear();
+    }
+
+    private static long computeBackoffNs(long heldNs) {
+        long retransmissionNs = 0;
+        while (retransmissionNs < heldNs) {
+            retransmissionNs = 2 * retransmissionNs + MIN_RETRANSMISSION_TIMEOUT_NS;
+        }
+        return retransmissionNs - heldNs;
     }
 
     /** Returns the exceptions from frame handlers. Each closed its connection, as on a real network. */
@@ -118,6 +142,6 @@ public final class SimulatedWorld {
     }
 
     void runAfterHealing(Runnable task) {
-        retransmissions.add(task);
+        retransmissions.add(new Retransmission(timeNs, task));
     }
 }
