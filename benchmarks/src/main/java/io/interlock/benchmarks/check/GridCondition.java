@@ -14,6 +14,8 @@ public enum GridCondition {
     NORMAL,
     /** 10% of the stations are silent, and 0.5% of the other points have bad quality. */
     SILENT,
+    /** As {@link #SILENT}, with 90% of the stations silent. */
+    MOSTLY_SILENT,
     /** 2,500 position changes arrive between two commands: 150,000 a second at 60 commands a second. */
     CHURN,
     /** 40% of the stations lose their sources and ties. Their other breakers stay closed, which is the worst case. */
@@ -25,12 +27,12 @@ public enum GridCondition {
 
     void applyTo(TopologyState state, Random random) {
         GridModel model = state.getModel();
-        if (this == SILENT) {
+        if (this == SILENT || this == MOSTLY_SILENT) {
             IntStream.range(0, model.getPoints().size())
                     .filter(point -> random.nextDouble() < 0.005)
                     .forEach(point -> state.setReading(point, Reading.BAD_QUALITY));
             IntStream.range(0, model.getStations().size())
-                    .filter(station -> random.nextDouble() < 0.1)
+                    .filter(station -> random.nextDouble() < (this == SILENT ? 0.1 : 0.9))
                     .flatMap(station -> model.getStationPoints(station).intStream())
                     .forEach(point -> state.setReading(point, Reading.STALE));
         } else if (this == FAULT) {

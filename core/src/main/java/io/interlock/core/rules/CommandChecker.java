@@ -35,8 +35,8 @@ public final class CommandChecker {
     /** The graph steps for one condition. A step takes about 50 ns; see journal/exactness.md. */
     public static final long DEFAULT_STEP_BUDGET = 100_000;
 
-    private static final long TOTAL_STEP_BUDGET = 400_000;
-    private static final long EXPLANATION_STEP_BUDGET = 30_000;
+    /** The graph steps for one check. */
+    private static final long TOTAL_STEP_BUDGET = 300_000;
 
     private final TopologyState state;
     private final GridModel model;
@@ -159,9 +159,6 @@ public final class CommandChecker {
 
     private List<Reason> findReasons(WhatIf whatIf, Movement movement) {
         WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), stepBudget, TOTAL_STEP_BUDGET);
-        WitnessSearch explanationSearch =
-                new WitnessSearch(whatIf.getPathSearch(), EXPLANATION_STEP_BUDGET / 2, EXPLANATION_STEP_BUDGET);
-        ReasonFactory factory = new ReasonFactory(whatIf, movement, texts, explanationSearch);
         HazardRules hazards = new HazardRules(whatIf, movement);
         List<Reason> reasons = new ArrayList<>();
         for (ReasonCode rule : ApplicableRules.listRules(movement)) {
@@ -175,7 +172,7 @@ public final class CommandChecker {
                 UndefinedAreaRule.Violation violation =
                         UndefinedAreaRule.findViolation(whatIf, movement, Overlay.EMPTY);
                 if (violation != null) {
-                    reasons.add(factory.explainUndefinedArea(violation, mode));
+                    reasons.add(new ReasonFactory(whatIf, movement, texts).explainUndefinedArea(violation, mode));
                 }
                 continue;
             }
@@ -184,7 +181,7 @@ public final class CommandChecker {
                     : hazards.listViolations(rule);
             Finding finding = Finding.searchAny(rule, violations, search);
             if (finding != null) {
-                reasons.add(factory.explainViolation(finding, mode));
+                reasons.add(new ReasonFactory(whatIf, movement, texts).explainViolation(finding, mode));
             }
         }
         if (movement.device() != IdIndex.ABSENT) {
@@ -194,7 +191,7 @@ public final class CommandChecker {
                     isLocked ? new WitnessSearch(whatIf.getPathSearch(), stepBudget, DEFAULT_STEP_BUDGET) : search;
             PermitConflict conflict = new ConflictFinder(whatIf, modes, movement, conflictSearch).findConflict();
             if (conflict != null && (!isLocked || conflict.finding().witness().isProven())) {
-                reasons.add(factory.explainConflict(conflict));
+                reasons.add(new ReasonFactory(whatIf, movement, texts).explainConflict(conflict));
             }
         }
         return List.copyOf(reasons);

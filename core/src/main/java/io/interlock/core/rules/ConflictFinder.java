@@ -73,7 +73,7 @@ final class ConflictFinder {
                     default -> findHazardGain(permit, rule);
                 };
                 best = Finding.selectStronger(best, finding);
-                if (Finding.isProven(best)) {
+                if (Finding.endsSearch(best, search)) {
                     break;
                 }
             }
@@ -86,7 +86,7 @@ final class ConflictFinder {
         List<Condition> moved = listHazardViolations(permit, rule, movement.isClose());
         List<Condition> unmoved = List.of();
         Finding best = null;
-        for (int index = 0; index < moved.size() && !Finding.isProven(best); index++) {
+        for (int index = 0; index < moved.size() && !Finding.endsSearch(best, search); index++) {
             Condition violation = moved.get(index);
             if (!search.isRefutedByBounds(violation)) {
                 unmoved = unmoved.isEmpty() ? listHazardViolations(permit, rule, !movement.isClose()) : unmoved;

@@ -11,7 +11,7 @@ record Finding(ReasonCode rule, Condition condition, Witness witness) {
     /** Returns a finding if some world satisfies one of {@code violations}. */
     static @Nullable Finding searchAny(ReasonCode rule, List<Condition> violations, WitnessSearch search) {
         Finding best = null;
-        for (int index = 0; index < violations.size() && !isProven(best); index++) {
+        for (int index = 0; index < violations.size() && !endsSearch(best, search); index++) {
             Witness witness = search.findWitness(violations.get(index));
             if (witness != null) {
                 best = selectStronger(
@@ -21,7 +21,12 @@ record Finding(ReasonCode rule, Condition condition, Witness witness) {
         return best;
     }
 
-    static boolean isProven(@Nullable Finding finding) {
+    /** Returns whether no further search can improve on {@code finding}. */
+    static boolean endsSearch(@Nullable Finding finding, WitnessSearch search) {
+        return isProven(finding) || (finding != null && search.isBudgetSpent());
+    }
+
+    private static boolean isProven(@Nullable Finding finding) {
         return finding != null && finding.witness().isProven();
     }
 

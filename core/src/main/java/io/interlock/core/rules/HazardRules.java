@@ -3,6 +3,7 @@ package io.interlock.core.rules;
 import static io.interlock.core.rules.condition.Condition.allOf;
 import static io.interlock.core.rules.condition.Condition.anyOf;
 import static io.interlock.core.rules.condition.Condition.not;
+import static io.interlock.core.topology.Features.BRANCH;
 import static io.interlock.core.topology.Features.EARTH;
 import static io.interlock.core.topology.Features.INFEED;
 import static io.interlock.core.topology.Features.LIVE_SENSOR;
@@ -15,11 +16,13 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Frame;
 import io.interlock.core.rules.condition.Movement;
+import io.interlock.core.topology.Features;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.View;
 import io.interlock.core.topology.search.ContractedGraph;
 import io.interlock.core.topology.search.NodeSearch;
+import io.interlock.core.topology.search.PossibleFeatures;
 import io.interlock.core.topology.search.Region;
 import io.interlock.core.topology.search.WhatIf;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -56,6 +59,9 @@ final class HazardRules {
 
     /** Lists the independent ways to violate {@code rule}, which must apply to the movement. */
     List<Condition> listViolations(ReasonCode rule) {
+        if (!movement.isEarthingSwitch() && hasHarmlessSide(rule)) {
+            return List.of();
+        }
         if (rule != ReasonCode.DISCONNECTOR_IN_TRAVEL) {
             return List.of(createViolation(rule));
         }
@@ -64,6 +70,20 @@ final class HazardRules {
             violations.add(putsUnderLoad(disconnector));
         }
         return violations;
+    }
+
+    /** Most commands switch a dead end that lacks what {@code rule} needs on each side, so no condition is built. */
+    private boolean hasHarmlessSide(ReasonCode rule) {
+        int neededFeatures = switch (rule) {
+            case ENERGIZE_EARTHED, EARTH_NOT_ISOLATED -> INFEED | EARTH;
+            case UNSYNCHRONIZED_PARALLEL -> VOLTAGE;
+            case DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_IN_TRAVEL -> INFEED;
+            case DISCONNECTOR_CHARGING -> VOLTAGE | BRANCH;
+            default -> Features.NONE;
+        };
+        View view = rule == ReasonCode.EARTH_NOT_ISOLATED ? View.ISOLATION : View.CONDUCTING;
+        return neededFeatures != Features.NONE
+                && (PossibleFeatures.findForDeadEnd(whatIf.getGraph(view), movement.device()) & neededFeatures) == 0;
     }
 
     private Condition createViolation(ReasonCode rule) {

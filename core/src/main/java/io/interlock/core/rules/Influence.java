@@ -147,7 +147,7 @@ final class Influence {
                 && whatIf.getState().getReading(point).isUnknown();
     }
 
-    /** Returns the matching points other than the moved device, sorted and distinct. */
+    /** Returns the matching points other than the moved device, nearest first. */
     private int[] selectPoints(IntPredicate filter) {
         IntArrayList selected = new IntArrayList();
         for (int index = 0; index < points.size(); index++) {
@@ -158,6 +158,6 @@ final class Influence {
         }
         return selected.size() < 2
                 ? selected.toIntArray()
-                : selected.intStream().sorted().distinct().toArray();
+                : selected.intStream().distinct().toArray();
     }
 }

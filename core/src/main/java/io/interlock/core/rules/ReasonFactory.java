@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ReasonFactory {
     private static final int MAX_UNKNOWN_DEVICES = 16;
     private static final int MAX_CAUSES_IN_TEXT = 2;
+    private static final long STEP_BUDGET = 30_000;
 
     private final WhatIf whatIf;
     private final TopologyState state;
@@ -49,14 +50,14 @@ final class ReasonFactory {
             List<String> loads,
             @Nullable Conflict conflict) {}
 
-    ReasonFactory(WhatIf whatIf, Movement movement, ReasonTexts texts, WitnessSearch search) {
+    ReasonFactory(WhatIf whatIf, Movement movement, ReasonTexts texts) {
         this.whatIf = whatIf;
         this.state = whatIf.getState();
         this.model = whatIf.getModel();
         this.movement = movement;
         this.hazards = new HazardRules(whatIf, movement);
         this.texts = texts;
-        this.search = search;
+        this.search = new WitnessSearch(whatIf.getPathSearch(), STEP_BUDGET / 2, STEP_BUDGET);
     }
 
     Reason explainViolation(Finding finding, RuleMode mode) {

@@ -77,6 +77,7 @@ final class SupplyRules {
                 .forEach(node -> {
                     if ((whatIf.getState().getNodeFeatures(node) & LOAD) != 0
                             && (whatIf.areCertainlyConnected(View.CONDUCTING, far, node)
+                                    || search.isBudgetSpent()
                                     || search.findWitnessAssuming(
                                                     allOf(certain.connectsWithout(far, node, SOURCE), interruption),
                                                     Overlay.EMPTY)

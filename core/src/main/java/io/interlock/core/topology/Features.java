@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 /** Bit flags for the equipment that a search can find at a node or in a component. */
 public final class Features {
     public static final int NONE = 0;
+    public static final int ALL = -1;
     public static final int SOURCE = 1;
     public static final int LOAD = 1 << 1;
     /** An end of a line or transformer. */

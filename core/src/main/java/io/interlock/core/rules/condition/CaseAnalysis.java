@@ -62,7 +62,7 @@ final class CaseAnalysis {
     /** Returns TRUE, FALSE or the first undecided fact. For TRUE, {@link #neededFacts} gains the facts that suffice. */
     private Formula evaluateFormula(Formula formula, Case current) {
         if (formula instanceof Fact fact) {
-            pathSearch.countStep();
+            pathSearch.countSteps(1);
             if (current.impliesFact(fact)) {
                 neededFacts.add(fact);
                 return Formula.TRUE;

@@ -7,6 +7,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.condition.Formula.Fact;
 import io.interlock.core.topology.Command;
+import io.interlock.core.topology.Features;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.TopologyState;
@@ -97,7 +98,7 @@ final class FactTable {
         TopologyState state = atom.frame().graph().getWhatIf().getState();
         Movement link = Movement.of(state.getModel(), new Command(device, Action.CLOSE, false));
         Frame open = atom.frame().withPosition(device, false);
-        Condition direct = new Reachability(open, atom.start(), atom.target(), atom.features(), Avoidance.NONE);
+        Condition direct = new Reachability(open, atom.start(), atom.target(), atom.features(), atom.avoidance());
         if (link.isEarthingSwitch()) {
             return (state.getShuntFeatures(device) & atom.features()) == 0
                     ? direct
@@ -109,7 +110,7 @@ final class FactTable {
                         direct,
                         link.matchEitherSide((near, far) -> allOf(
                                 open.connects(atom.start(), near),
-                                new Reachability(open, far, atom.target(), atom.features(), Avoidance.NONE))));
+                                new Reachability(open, far, atom.target(), atom.features(), atom.avoidance()))));
     }
 
     private Formula createFact(Frame frame, Reachability atom, boolean negated) {
@@ -125,7 +126,7 @@ final class FactTable {
                 Math.max(first, second),
                 features == 0 ? atom.features() : features,
                 true);
-        int bound = getBound(fact, 0, 0);
+        int bound = getBound(fact, negated ? Features.NONE : atom.avoidance().features(), 0);
         if (bound == Condition.SATISFIED || bound == Condition.REFUTED) {
             return (bound == Condition.SATISFIED) == negated ? Formula.FALSE : Formula.TRUE;
         }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * a refutation it jumps back to the latest decision that caused it. It never assigns a point that is on no needed path.
  */
 final class PathBuilder {
+    /** In a large blackout, one evaluation can exceed a budget that suits a single station. */
+    private static final int MIN_EVALUATIONS = 4;
+
     private final PathSearch pathSearch;
     private final Assignment assignment = new Assignment();
     /** For each level, the activations that imply it. An activation is a free decision, and implies itself. */
@@ -27,13 +30,15 @@ final class PathBuilder {
         long stepLimit = pathSearch.getStepCount() + stepBudget;
         assignment.reset(assumptions);
         levelCauses.clear();
-        while (true) {
+        for (int evaluationCount = 1; ; evaluationCount++) {
             pathSearch.discardPaths();
             int bound = condition.evaluate(assignment, false);
             if (bound == Condition.REFUTED && !reverseLatestCause()) {
                 return null;
             }
-            if (bound == Condition.SATISFIED || pathSearch.getStepCount() >= stepLimit) {
+            boolean isSpent =
+                    stepBudget == 0 || (evaluationCount >= MIN_EVALUATIONS && pathSearch.getStepCount() >= stepLimit);
+            if (bound == Condition.SATISFIED || isSpent) {
                 return new Witness(assignment.listActivePoints(), bound == Condition.SATISFIED);
             }
             if (bound != Condition.REFUTED) {

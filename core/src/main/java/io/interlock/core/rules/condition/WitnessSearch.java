@@ -20,13 +20,14 @@ public final class WitnessSearch {
     private final PathSearch pathSearch;
     private final PathBuilder pathBuilder;
     private final long stepsPerSearch;
-    private long remainingSteps;
+    private final long stepLimit;
 
+    /** {@code totalSteps} counts all work of {@code pathSearch} from now on, not only that of this instance. */
     public WitnessSearch(PathSearch pathSearch, long stepsPerSearch, long totalSteps) {
         this.pathSearch = pathSearch;
         this.pathBuilder = new PathBuilder(pathSearch);
         this.stepsPerSearch = stepsPerSearch;
-        this.remainingSteps = totalSteps;
+        this.stepLimit = pathSearch.getStepCount() + totalSteps;
     }
 
     /** Returns a world that satisfies {@code condition}, or null if there is none. */
@@ -38,30 +39,30 @@ public final class WitnessSearch {
     public @Nullable Witness findWitness(Condition condition, List<Condition> sideConditions) {
         long firstBudget = stepsPerSearch / FIRST_ATTEMPT_DIVISOR;
         long caseBudget = stepsPerSearch / CASE_DIVISOR;
-        Witness witness = runCounted(() -> buildPaths(condition, sideConditions, firstBudget));
+        Witness witness = runLimited(() -> buildPaths(condition, sideConditions, firstBudget));
         if (witness == null || witness.isProven()) {
             return witness;
         }
         CaseAnalysis analysis = new CaseAnalysis(
                 pathSearch,
-                pathSearch.getStepCount() + Math.min(stepsPerSearch, remainingSteps),
+                pathSearch.getStepCount() + stepsPerSearch,
                 singleCase -> buildPaths(singleCase, sideConditions, caseBudget));
-        Witness result = runCounted(() -> analysis.findWitness(condition));
+        Witness result = runLimited(() -> analysis.findWitness(condition));
         return result == null || result.isProven() ? result : witness;
     }
 
     /** Searches, without a case analysis, among the worlds that agree with {@code assumptions}. */
     public @Nullable Witness findWitnessAssuming(Condition condition, Overlay assumptions) {
-        return runCounted(() -> pathBuilder.buildPaths(condition, assumptions, stepsPerSearch));
+        return runLimited(() -> pathBuilder.buildPaths(condition, assumptions, stepsPerSearch));
     }
 
     /** Returns whether the certain and possible graphs alone refute {@code condition}. */
     public boolean isRefutedByBounds(Condition condition) {
-        return runCounted(() -> pathBuilder.buildPaths(condition, Overlay.EMPTY, 0)) == null;
+        return runLimited(() -> pathBuilder.buildPaths(condition, Overlay.EMPTY, 0)) == null;
     }
 
     public boolean isBudgetSpent() {
-        return remainingSteps <= 0;
+        return pathSearch.getStepCount() >= stepLimit;
     }
 
     private @Nullable Witness buildPaths(Condition condition, List<Condition> sideConditions, long stepBudget) {
@@ -76,13 +77,8 @@ public final class WitnessSearch {
         return witness;
     }
 
-    private @Nullable Witness runCounted(Supplier<@Nullable Witness> search) {
-        if (isBudgetSpent()) {
-            return Witness.UNPROVEN;
-        }
-        long firstStep = pathSearch.getStepCount();
-        Witness witness = search.get();
-        remainingSteps -= pathSearch.getStepCount() - firstStep;
-        return witness;
+    private @Nullable Witness runLimited(Supplier<@Nullable Witness> search) {
+
+        return pathSearch.runUntil(stepLimit, search, Witness.UNPROVEN);
     }
 }

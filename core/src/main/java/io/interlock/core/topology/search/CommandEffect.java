@@ -53,14 +53,17 @@ public final class CommandEffect {
                 ? new int[] {model.getNode1(device)}
                 : new int[] {model.getNode1(device), node2};
         possibleWithoutDevice = Overlay.ALL_ACTIVE.withPosition(device, false);
-        explainedSensorNodes = findExplainedSensorNodes();
+        boolean canChangeVoltage =
+                terminals.length == 2 && !whatIf.areCertainlyConnected(View.CONDUCTING, terminals[0], terminals[1]);
+        explainedSensorNodes = canChangeVoltage && !command.isClose() ? findExplainedSensorNodes() : IntSet.of();
         before = new LocalColoring(
                 whatIf.getGraph(View.CONDUCTING), Overlay.EMPTY.withPosition(device, !command.isClose()));
         after = new LocalColoring(
                 whatIf.getMaskedGraph(View.CONDUCTING, explainedSensorNodes, Features.LIVE_SENSOR),
                 Overlay.EMPTY.withPosition(device, command.isClose()));
-        for (int terminal : terminals) {
-            addVoltageChanges(terminal);
+        if (canChangeVoltage) {
+            addVoltageChanges(terminals[0]);
+            addVoltageChanges(terminals[1]);
         }
         // Usually the command energizes or de-energizes a small side without earths, which needs no further graph.
         if ((whatIf.getState().getAvailableFeatures() & Features.EARTH) != 0
@@ -121,7 +124,9 @@ public final class CommandEffect {
     }
 
     private IntSet findExplainedSensorNodes() {
-        if (command.isClose() || terminals.length == 1) {
+
+        if ((PossibleFeatures.findForDeadEnd(whatIf.getGraph(View.CONDUCTING), command.device()) & Features.VOLTAGE)
+                == 0) {
             return IntSet.of();
         }
         for (int side = 0; side < 2; side++) {

@@ -1,5 +1,6 @@
 package io.interlock.core.topology.search;
 
+import io.interlock.core.topology.Features;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Component {
     static final int END_OF_LIST = -1;
-    static final int UNKNOWN_FEATURES = -1;
 
     @Nullable
     Component mergedInto;
@@ -27,9 +27,14 @@ final class Component {
     /** Pairs of an uncertain point and the node behind it (absent for a shunt point). Cached once complete. */
     @Nullable
     IntArrayList boundary;
+    /** The boundary without switches that have both terminals in this component. */
+    @Nullable
+    IntArrayList outerBoundary;
 
-    /** The features of the whole possible component, or UNKNOWN_FEATURES. */
-    int possibleFeatures = UNKNOWN_FEATURES;
+    /** A superset of the features of the whole possible component; see {@link PossibleFeatures}. */
+    int possibleFeatures = Features.ALL;
+
+    boolean hasPossibleFeatures;
 
     boolean isComplete() {
         return pendingHead == END_OF_LIST;

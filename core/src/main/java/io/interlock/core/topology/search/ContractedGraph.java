@@ -15,9 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * whose summary assumes the device's present position.
  */
 public final class ContractedGraph {
-    private static final int INITIAL_CAPACITY = 48;
-    private static final int LARGE_BOUNDARY_LENGTH = 400;
+    private static final int INITIAL_CAPACITY = 20;
+    static final int LARGE_BOUNDARY_LENGTH = 400;
 
     private final WhatIf whatIf;
     private final TopologyState state;
@@ -80,7 +78,14 @@ public final class ContractedGraph {
     }
 
     Component getComponent(int node) {
-        return visitNode(node, null);
+        int vertex = nodeVertices.get(node);
+        if (vertex != IdIndex.ABSENT) {
+            return vertexComponents[vertex].findRoot();
+        }
+        Component component = visitNode(node, null);
+        // Any vertex of the component serves as an alias, which spares later queries the station's summary.
+        nodeVertices.putIfAbsent(node, component.isComplete() ? component.expandedHead : component.pendingHead);
+        return component;
     }
 
     /** Explores {@code start} until it shows one of {@code features}, or is complete. */
@@ -147,33 +152,21 @@ public final class ContractedGraph {
         return boundary;
     }
 
-    /** Spares repeated scans of a large boundary for features that the possible graph lacks altogether. */
-    boolean mayReachFeature(Component component, int features) {
-        if (component.possibleFeatures == Component.UNKNOWN_FEATURES
-                && getBoundary(component).size() > LARGE_BOUNDARY_LENGTH) {
-            List<Component> members = new ArrayList<>(List.of(component));
-            int found = Features.NONE;
-            component.possibleFeatures = Features.NONE;
-            for (int head = 0; head < members.size(); head++) {
-                found |= members.get(head).features;
-                IntArrayList boundary = getBoundary(members.get(head));
-                for (int index = 0; index < boundary.size(); index += 2) {
-                    if (boundary.getInt(index + 1) == IdIndex.ABSENT) {
-                        found |= state.getShuntFeatures(boundary.getInt(index));
-                        continue;
-                    }
-                    Component neighbor = completeComponent(getComponent(boundary.getInt(index + 1)));
-                    if (neighbor.possibleFeatures == Component.UNKNOWN_FEATURES) {
-                        neighbor.possibleFeatures = Features.NONE;
-                        members.add(neighbor);
-                    }
+    /** As {@link #getBoundary}, but a large boundary omits the switches that lead back into the component. */
+    IntArrayList getOuterBoundary(Component component) {
+        IntArrayList boundary = getBoundary(component);
+        if (component.outerBoundary == null && boundary.size() > LARGE_BOUNDARY_LENGTH) {
+            IntArrayList outer = new IntArrayList();
+            for (int index = 0; index < boundary.size(); index += 2) {
+                int target = boundary.getInt(index + 1);
+                if (target == IdIndex.ABSENT || getComponent(target) != component) {
+                    outer.add(boundary.getInt(index));
+                    outer.add(target);
                 }
             }
-            for (Component member : members) {
-                member.possibleFeatures = found;
-            }
+            component.outerBoundary = outer;
         }
-        return (component.possibleFeatures & features) != 0;
+        return component.outerBoundary == null ? boundary : component.outerBoundary;
     }
 
     private void addUncertainPoints(int node, IntArrayList boundary) {

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,15 @@ public final class PathSearch {
     private int avoidedMark;
     private int lastMark;
     private long stepCount;
+    private long stepLimit = Long.MAX_VALUE;
+
+    private static final class StepLimitException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        StepLimitException() {
+            super(null, null, false, false);
+        }
+    }
 
     PathSearch(TopologyState state) {
         this.state = state;
@@ -46,13 +56,28 @@ public final class PathSearch {
         return ++lastMark;
     }
 
-    public void countStep() {
-        stepCount++;
+    public void countSteps(int count) {
+        stepCount += count;
+        if (stepCount > stepLimit) {
+            throw new StepLimitException();
+        }
+    }
+
+    /** Returns the result of {@code searches}, or {@code fallback} as soon as the step count exceeds {@code limit}. */
+    public <T> @Nullable T runUntil(long limit, Supplier<@Nullable T> searches, T fallback) {
+        stepLimit = limit;
+        try {
+            return searches.get();
+        } catch (StepLimitException exceeded) {
+            return fallback;
+        } finally {
+            stepLimit = Long.MAX_VALUE;
+        }
     }
 
     /** Searches from node {@code start} for one of {@code features}. */
     public int findFeature(ContractedGraph graph, Overlay overlay, int start, int features, Avoidance avoidance) {
-        stepCount++;
+        countSteps(1);
         if ((features & state.getAvailableFeatures()) == 0) {
             return DISCONNECTED;
         }
@@ -74,8 +99,8 @@ public final class PathSearch {
             }
             component = component.findRoot();
             component.visitMark = mark;
-            if (graph.mayReachFeature(component, features)) {
-                addNeighbors(graph.getBoundary(component), overlay, forward, result, features);
+            if ((PossibleFeatures.findForComponent(graph, component) & features) != 0) {
+                addNeighbors(graph.getOuterBoundary(component), overlay, forward, result, features);
             }
         }
         return DISCONNECTED;
@@ -83,7 +108,7 @@ public final class PathSearch {
 
     /** Searches from both nodes for a path between them. */
     public int findConnection(ContractedGraph graph, Overlay overlay, int node1, int node2, Avoidance avoidance) {
-        stepCount++;
+        countSteps(1);
         prepareAvoidance(graph, overlay, avoidance);
         int forwardMark = createMark();
         int backwardMark = createMark();
@@ -109,7 +134,7 @@ public final class PathSearch {
             Frontier frontier = isForward ? forward : backward;
             complete.visitMark = isForward ? forwardMark : backwardMark;
             complete.visitResult = frontier.removeFirst();
-            addNeighbors(graph.getBoundary(complete), overlay, frontier, complete.visitResult, Features.NONE);
+            addNeighbors(graph.getOuterBoundary(complete), overlay, frontier, complete.visitResult, Features.NONE);
         }
     }
 
@@ -190,7 +215,7 @@ public final class PathSearch {
                 } else if (component.visitMark != avoidedMark) {
                     component = component.findRoot();
                     component.visitMark = avoidedMark;
-                    addNeighbors(graph.getBoundary(component), overlay, backward, CONNECTED, Features.NONE);
+                    addNeighbors(graph.getOuterBoundary(component), overlay, backward, CONNECTED, Features.NONE);
                 }
             }
         }
@@ -198,7 +223,7 @@ public final class PathSearch {
 
     /** Queues the far ends of {@code boundary}. A shunt point that has one of {@code features} is queued without a node. */
     private void addNeighbors(IntArrayList boundary, Overlay overlay, Frontier frontier, int result, int features) {
-        stepCount += boundary.size() / 2;
+        countSteps(boundary.size() / 2);
         for (int index = 0; index < boundary.size(); index += 2) {
             int point = boundary.getInt(index);
             int target = boundary.getInt(index + 1);

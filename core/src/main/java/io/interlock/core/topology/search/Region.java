@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
  * which is usually the rest of the grid. Every path from a start node to a node outside the region crosses the anchor.
  */
 public final class Region {
+    /** Discovering a component costs about three times as much as a later search through it. */
+    private static final int STEPS_PER_POINT = 3;
+
     private final ContractedGraph graph;
     private final int mark;
     private final IntArrayList pendingNodes;
     private final IntArrayList points = new IntArrayList();
     private @Nullable Component anchor;
+    private int pendingHead;
     private int features;
     private boolean hasUnknownSwitch;
 
@@ -62,8 +66,8 @@ public final class Region {
     }
 
     private void exploreUpToAnchor() {
-        while (!pendingNodes.isEmpty()) {
-            Component component = graph.getComponent(pendingNodes.popInt());
+        while (pendingHead < pendingNodes.size()) {
+            Component component = graph.getComponent(pendingNodes.getInt(pendingHead++));
             if (component.visitMark == mark) {
                 continue;
             }
@@ -84,6 +88,7 @@ public final class Region {
         component.visitMark = mark;
         features |= component.features;
         IntArrayList boundary = graph.getBoundary(component);
+        graph.getWhatIf().getPathSearch().countSteps(STEPS_PER_POINT * boundary.size() / 2);
         for (int index = 0; index < boundary.size(); index += 2) {
             int point = boundary.getInt(index);
             int target = boundary.getInt(index + 1);
