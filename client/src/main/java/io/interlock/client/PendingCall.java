@@ -21,6 +21,7 @@ final class PendingCall<T> {
     private static final long BACKOFF_START_MS = 500;
 
     private static final long MAX_RETRY_DELAY_MS = 500;
+    private static final int MAX_SHED_ATTEMPTS = 5;
 
     private final Vertx vertx;
     private final ClientSettings settings;
@@ -33,6 +34,7 @@ final class PendingCall<T> {
     private final int[] attemptCounts;
     private final boolean[] isInFlight;
     private int inFlightCount;
+    private int shedCount;
     private long timerId = -1;
     private ApiException lastError;
 
@@ -124,7 +126,10 @@ final class PendingCall<T> {
         if (result.isDone()) {
             return;
         }
-        if (!lastError.isRetryable() || (wasSent && call.retryPolicy() == RetryPolicy.IF_UNSENT)) {
+        boolean isShedRepeatedly = lastError.getStatus() == ApiException.OVERLOADED
+                && ++shedCount >= MAX_SHED_ATTEMPTS
+                && inFlightCount == 0;
+        if (!lastError.isRetryable() || isShedRepeatedly || (wasSent && call.retryPolicy() == RetryPolicy.IF_UNSENT)) {
             failCall();
         } else if (lastError.getStatus() != ApiException.OVERLOADED) {
             // Only untried replicas are tried at once. The timer paces all further attempts.

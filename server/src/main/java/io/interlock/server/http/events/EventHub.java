@@ -161,10 +161,9 @@ public final class EventHub implements AutoCloseable {
                         .get();
                 batches.put(cursor, batch);
             }
-            if (!subscriber.checkAuthorization()
-                    || (subscriber.types.contains(EventType.STATION) && !view.hasStation(subscriber.station))) {
+            if (subscriber.types.contains(EventType.STATION) && !view.hasStation(subscriber.station)) {
                 subscriber.response.end();
-            } else {
+            } else if (subscriber.checkAuthorization()) {
                 publishTo(subscriber, batch, frame, createHeartbeat(view, startNs - subscriber.startNs));
             }
         }

@@ -37,12 +37,19 @@ final class Subscriber {
         authorization = authorizer.get();
     }
 
-    /** Returns false once the token has been revoked or has expired. Does not wait for a check in progress. */
+    /** Returns whether the token is known to be valid now, without waiting. Ends the stream if it is invalid. */
     boolean checkAuthorization() {
         if (authorization.isDone() && !authorization.isCompletedExceptionally()) {
             authorization = authorizer.get();
         }
-        return !authorization.isCompletedExceptionally();
+        if (!authorization.isDone()) {
+            return false;
+        }
+        if (authorization.isCompletedExceptionally()) {
+            response.end();
+            return false;
+        }
+        return true;
     }
 
     Future<Void> writeEvents(Buffer events) {
