@@ -17,9 +17,7 @@ import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.SectionSet;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;
-import io.interlock.core.topology.search.Avoidance;
 import io.interlock.core.topology.search.CommandEffect;
-import io.interlock.core.topology.search.PathSearch;
 import io.interlock.core.topology.search.WhatIf;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * the command, and no method changes the logical state.
  */
 public final class CommandChecker {
-    /** The graph steps for one condition. A step takes about 50 ns; see journal/exactness.md. */
+    /** The graph steps for one condition. See journal/exactness.md. */
     public static final long DEFAULT_STEP_BUDGET = 100_000;
 
     /** The graph steps for one check. */
@@ -203,26 +201,27 @@ public final class CommandChecker {
 
     /** A sensor can matter only if a terminal may reach it without reaching a source. */
     private List<String> findIgnoredSensors(WhatIf whatIf, Movement movement) {
-        List<String> sensorIds = new ArrayList<>();
-        for (int sensor : state.getOutOfServiceSensors()) {
-            boolean isRelevant = false;
-            for (View view : List.of(View.CONDUCTING, View.ISOLATION)) {
-                isRelevant |= movement.affectsView(view)
-                        && movement.getTerminals()
-                                .intStream()
-                                .anyMatch(terminal -> whatIf.getPathSearch()
-                                                .findConnection(
-                                                        whatIf.getGraph(view),
-                                                        Overlay.ALL_ACTIVE,
-                                                        terminal,
-                                                        model.getNode1(sensor),
-                                                        Avoidance.ofFeatures(Features.SOURCE))
-                                        == PathSearch.CONNECTED);
-            }
-            if (isRelevant) {
-                sensorIds.add(model.getPoints().getId(sensor));
+        int[] sensors = state.getOutOfServiceSensors();
+        if (sensors.length == 0) {
+            return List.of();
+        }
+        WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), 0, DEFAULT_STEP_BUDGET);
+        return Arrays.stream(sensors)
+                .filter(sensor ->
+                        !search.isRefutedByBounds(reachesWithoutSource(whatIf, movement, model.getNode1(sensor))))
+                .mapToObj(model.getPoints()::getId)
+                .toList();
+    }
+
+    private static Condition reachesWithoutSource(WhatIf whatIf, Movement movement, int node) {
+        List<Condition> paths = new ArrayList<>();
+        for (View view : List.of(View.CONDUCTING, View.ISOLATION)) {
+            Frame frame = new Frame(whatIf.getGraph(view), Overlay.EMPTY);
+            if (movement.affectsView(view)) {
+                movement.getTerminals()
+                        .forEach(terminal -> paths.add(frame.connectsWithout(terminal, node, Features.SOURCE)));
             }
         }
-        return List.copyOf(sensorIds);
+        return Condition.anyOf(paths.toArray(Condition[]::new));
     }
 }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the outstanding permits that would gain a violation if a new command were outstanding too. */
 final class ConflictFinder {
+    /** Enough for a connected silent area of about 180 stations. Beyond it, no permit can be shown to stay safe. */
+    private static final long INFLUENCE_STEP_BUDGET = 100_000;
+
     private final WhatIf whatIf;
     private final TopologyState state;
     private final RuleModes modes;
@@ -44,7 +47,15 @@ final class ConflictFinder {
         PermitConflict unproven = null;
         boolean includeEarthColor =
                 modes.isCheckedAnywhere(ReasonCode.EARTH_SPREAD) || modes.isCheckedAnywhere(ReasonCode.UNDEFINED_AREA);
-        for (int device : Influence.findPermitDevices(whatIf, movement, includeEarthColor)) {
+        int[] devices = whatIf.getPathSearch()
+                .runWithin(
+                        INFLUENCE_STEP_BUDGET,
+                        () -> Influence.findPermitDevices(whatIf, movement, includeEarthColor),
+                        () -> {
+                            search.spendBudget();
+                            return state.listOutstandingDevices();
+                        });
+        for (int device : devices) {
             for (OutstandingCommand permit : state.getOutstanding(device)) {
                 Finding finding = permit.unprotected() ? null : findGainedViolation(permit);
                 if (finding != null && finding.witness().isProven()) {
@@ -65,6 +76,9 @@ final class ConflictFinder {
         for (ReasonCode rule : ApplicableRules.listRules(permit)) {
             RuleMode mode = modes.getMode(rule, state.getModel(), permit.device());
             if (mode == RuleMode.LOCKED || (mode == RuleMode.OVERRIDABLE && !rule.isSupplyRule())) {
+                if (search.isBudgetSpent()) {
+                    return Finding.selectStronger(best, new Finding(rule, Condition.of(true), Witness.UNPROVEN));
+                }
                 Finding finding = switch (rule) {
                     case LOAD_INTERRUPTION, NETWORK_SPLIT ->
                         Finding.searchAny(rule, List.of(createSupplyGain(permit, rule)), search);
@@ -90,7 +104,6 @@ final class ConflictFinder {
             Condition violation = moved.get(index);
             if (!search.isRefutedByBounds(violation)) {
                 unmoved = unmoved.isEmpty() ? listHazardViolations(permit, rule, !movement.isClose()) : unmoved;
-
                 Condition gain = allOf(violation, not(anyOf(unmoved.toArray(Condition[]::new))));
                 Witness witness = search.findWitness(
                         allOf(violation, not(unmoved.get(index))),

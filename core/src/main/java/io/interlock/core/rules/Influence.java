@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Finds the uncertain devices whose rules a movement can influence in some world, without looking at the others.
@@ -32,6 +33,9 @@ import java.util.function.Predicate;
  * change could invalidate; see journal/conflicts.md.
  */
 final class Influence {
+    /** Beyond this, listing all unknown disconnectors is cheaper than exploring further. */
+    private static final long DISCONNECTOR_STEP_BUDGET = 30_000;
+
     private final WhatIf whatIf;
     private final Movement movement;
     private final IntArrayList points = new IntArrayList();
@@ -53,8 +57,16 @@ final class Influence {
     /** Returns a superset of the disconnectors with an unknown reading that {@code movement} can put under load. */
     static int[] findUnknownDisconnectors(WhatIf whatIf, Movement movement) {
         Influence influence = new Influence(whatIf, movement);
-        influence.addRegion(View.CONDUCTING, influence::isDominatedByAnchor);
-        return influence.selectPoints(influence::isUnknownDisconnector);
+        return whatIf.getPathSearch()
+                .runWithin(
+                        DISCONNECTOR_STEP_BUDGET,
+                        () -> {
+                            influence.addRegion(View.CONDUCTING, influence::isDominatedByAnchor);
+                            return influence.selectPoints(influence::isUnknownDisconnector);
+                        },
+                        () -> IntStream.range(0, whatIf.getModel().getSwitchCount())
+                                .filter(point -> point != movement.device() && influence.isUnknownDisconnector(point))
+                                .toArray());
     }
 
     private void addPermitRegions(boolean includeEarthColor) {

@@ -109,6 +109,9 @@ final class ReasonFactory {
      */
     private Dependency analyzeDependency(Finding finding) {
         Witness witness = finding.witness();
+        if (!witness.isProven()) {
+            return new Dependency(Certainty.POSSIBLE, !finding.rule().isSupplyRule(), witness.activePoints(), witness);
+        }
         Condition absence = Condition.not(finding.condition());
         Witness safeWorld = search.findWitnessAssuming(absence, Overlay.EMPTY);
         if (safeWorld == null) {
@@ -119,20 +122,14 @@ final class ReasonFactory {
                 finding.rule().isSupplyRule() ? null : search.findWitnessAssuming(absence, permitPositions);
         IntList points = new IntArrayList(witness.activePoints());
         points.addAll((safeReadings == null ? safeWorld : safeReadings).activePoints());
-        return new Dependency(
-                Certainty.POSSIBLE,
-                safeReadings != null || (!witness.isProven() && !finding.rule().isSupplyRule()),
-                points,
-                witness);
+        return new Dependency(Certainty.POSSIBLE, safeReadings != null, points, witness);
     }
 
     private Reason createReason(ReasonCode code, RuleMode mode, Dependency dependency, Detail detail) {
         List<UnknownDevice> unknownDevices = new ArrayList<>();
         List<String> causes = new ArrayList<>();
         Conflict conflict = detail.conflict();
-        if (dependency.world() instanceof Witness witness
-                && !witness.isProven()
-                && dependency.certainty() == Certainty.POSSIBLE) {
+        if (dependency.world() instanceof Witness witness && !witness.isProven()) {
             causes.add(MessageTemplate.SEARCH_INCOMPLETE.formatText(Map.of()));
         }
         int[] points = dependency.points().isEmpty()

@@ -100,6 +100,11 @@ public final class TopologyState {
         return !outstandingByDevice.isEmpty();
     }
 
+    /** Returns the devices that have an outstanding command, in ascending order. */
+    public int[] listOutstandingDevices() {
+        return outstandingByDevice.keySet().intStream().sorted().toArray();
+    }
+
     /** Adds {@code outstanding}, or replaces the entry with its permit id. */
     public void putOutstanding(OutstandingCommand outstanding) {
         int device = outstanding.command().device();

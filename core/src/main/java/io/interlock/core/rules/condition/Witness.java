@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
  * @param isProven false if the search exhausted its budget, so that the condition is only not refuted
  */
 public record Witness(IntList activePoints, boolean isProven) implements Overlay {
-    static final Witness UNPROVEN = new Witness(IntList.of(), false);
+    public static final Witness UNPROVEN = new Witness(IntList.of(), false);
 
     @Override
     public PointState getState(int point) {

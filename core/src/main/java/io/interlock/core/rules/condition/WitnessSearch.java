@@ -20,7 +20,7 @@ public final class WitnessSearch {
     private final PathSearch pathSearch;
     private final PathBuilder pathBuilder;
     private final long stepsPerSearch;
-    private final long stepLimit;
+    private long stepLimit;
 
     /** {@code totalSteps} counts all work of {@code pathSearch} from now on, not only that of this instance. */
     public WitnessSearch(PathSearch pathSearch, long stepsPerSearch, long totalSteps) {
@@ -61,6 +61,10 @@ public final class WitnessSearch {
         return runLimited(() -> pathBuilder.buildPaths(condition, Overlay.EMPTY, 0)) == null;
     }
 
+    public void spendBudget() {
+        stepLimit = 0;
+    }
+
     public boolean isBudgetSpent() {
         return pathSearch.getStepCount() >= stepLimit;
     }
@@ -78,7 +82,6 @@ public final class WitnessSearch {
     }
 
     private @Nullable Witness runLimited(Supplier<@Nullable Witness> search) {
-
-        return pathSearch.runUntil(stepLimit, search, Witness.UNPROVEN);
+        return pathSearch.runWithin(stepLimit - pathSearch.getStepCount(), search, () -> Witness.UNPROVEN);
     }
 }

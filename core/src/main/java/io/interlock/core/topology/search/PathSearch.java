@@ -63,13 +63,13 @@ public final class PathSearch {
         }
     }
 
-    /** Returns the result of {@code searches}, or {@code fallback} as soon as the step count exceeds {@code limit}. */
-    public <T> @Nullable T runUntil(long limit, Supplier<@Nullable T> searches, T fallback) {
-        stepLimit = limit;
+    /** Returns the result of {@code searches}, or that of {@code fallback} once they exceed {@code stepBudget}. */
+    public <T extends @Nullable Object> T runWithin(long stepBudget, Supplier<T> searches, Supplier<T> fallback) {
+        stepLimit = stepCount + stepBudget;
         try {
             return searches.get();
         } catch (StepLimitException exceeded) {
-            return fallback;
+            return fallback.get();
         } finally {
             stepLimit = Long.MAX_VALUE;
         }
