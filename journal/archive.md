@@ -23,6 +23,12 @@ cache, where they grow with the data.
 Entries are keyed by network version. The Raft index was the first guess, but it restarts after a restore, and one Raft
 entry carries several versions.
 
+## A gap that RocksDB does not report
+
+The first version trusted the last key as proof that everything before it was present. The fault harness truncated
+`MANIFEST`: RocksDB opened without its older files, replayed the write-ahead log, and the replica became ready without
+5,293 of 16,193 decisions. Each start now verifies all checksums and the hash chain, and replaces a damaged archive.
+
 ## History
 
 Telemetry is a second store, because it is larger and expires: ten minutes of storm at the baseline left 25 MB of

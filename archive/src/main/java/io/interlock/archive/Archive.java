@@ -1,9 +1,9 @@
 package io.interlock.archive;
 
+import io.interlock.archive.store.CorruptStoreException;
 import io.interlock.archive.store.KeyValueStore;
 import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.KeyValueStore.Row;
-import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.DecisionPage;
@@ -166,7 +166,7 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
         StoredEntry[] previous = {StoredEntry.ORIGIN};
         scanEntries(0, entry -> {
             if (!entry.isSuccessorOf(previous[0])) {
-                throw new InvalidInputException(
+                throw new CorruptStoreException(
                         "the hash chain of the archive breaks at network version " + entry.networkVersion());
             }
             previous[0] = entry;

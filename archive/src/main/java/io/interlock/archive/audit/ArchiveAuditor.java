@@ -4,6 +4,7 @@ import io.interlock.archive.Archive;
 import io.interlock.archive.ArchiveEntry;
 import io.interlock.archive.History;
 import io.interlock.archive.StoredEntry;
+import io.interlock.archive.store.CorruptStoreException;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Decision;
 import io.interlock.core.state.DecisionVerifier;
@@ -40,7 +41,7 @@ public final class ArchiveAuditor implements HistoryReplayer.Visitor {
             lastHash = archive.verifyHashChain();
             archive.scanEntries(0, this::countEntry);
             HistoryReplayer.replayHistory(history, 0, this);
-        } catch (InvalidInputException e) {
+        } catch (CorruptStoreException | InvalidInputException e) {
             addMismatch(String.valueOf(e.getMessage()));
         }
         return new AuditReport(

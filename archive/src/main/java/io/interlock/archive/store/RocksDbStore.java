@@ -22,6 +22,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -31,6 +32,9 @@ public final class RocksDbStore implements KeyValueStore {
     private static final long WRITE_BUFFER_BYTES = 16 << 20;
     /** Writes files back in small steps, so that a flush does not delay the fsync of the replicated log. */
     private static final long WRITEBACK_BYTES = 256 << 10;
+
+    /** Corruption that is found while running is recorded in this file, so that the next start replaces the store. */
+    private static final String CORRUPTION_MARKER = "CORRUPT";
 
     static {
         loadNativeLibrary();
@@ -45,6 +49,7 @@ public final class RocksDbStore implements KeyValueStore {
             .setCacheIndexAndFilterBlocks(true);
 
     private final Path directory;
+    private final boolean isReadOnly;
     private final Options options = new Options()
             .setCreateIfMissing(true)
             .setTableFormatConfig(TABLE_CONFIGURATION)
@@ -63,6 +68,7 @@ public final class RocksDbStore implements KeyValueStore {
 
     private RocksDbStore(Path directory, boolean isReadOnly) {
         this.directory = directory;
+        this.isReadOnly = isReadOnly;
         try {
             database = isReadOnly
                     ? RocksDB.openReadOnly(options.setMaxOpenFiles(-1), directory.toString())
@@ -73,6 +79,9 @@ public final class RocksDbStore implements KeyValueStore {
     }
 
     public static RocksDbStore open(Path directory) {
+        if (Files.exists(directory.resolve(CORRUPTION_MARKER))) {
+            throw new CorruptStoreException("an earlier run found corrupt data; see the file " + CORRUPTION_MARKER);
+        }
         return new RocksDbStore(directory, false);
     }
 
@@ -144,6 +153,11 @@ public final class RocksDbStore implements KeyValueStore {
         runOperation(() -> database.deleteRange(lowKey, highKey));
     }
 
+    /** Reads every file of the store. */
+    public void verifyChecksums() {
+        runOperation(database::verifyChecksum);
+    }
+
     @Override
     public void sync() {
         runOperation(database::syncWal);
@@ -179,7 +193,26 @@ public final class RocksDbStore implements KeyValueStore {
     }
 
     private UncheckedIOException wrapError(Exception error) {
-        return new UncheckedIOException(
-                "storage failure in " + directory + ": " + error.getMessage(), new IOException(error));
+        String message = "storage failure in " + directory + ": " + error.getMessage();
+        if (!isCorruption(error)) {
+            return new UncheckedIOException(message, new IOException(error));
+        }
+        CorruptStoreException corruption = new CorruptStoreException(message);
+        if (!isReadOnly) {
+            try {
+                Files.writeString(directory.resolve(CORRUPTION_MARKER), message);
+            } catch (IOException e) {
+                corruption.addSuppressed(e);
+            }
+        }
+        return corruption;
+    }
+
+    /** The Java binding has no status code for a missing file. */
+    private static boolean isCorruption(Exception error) {
+        return error instanceof RocksDBException failure
+                && failure.getStatus() != null
+                && (failure.getStatus().getCode() == Status.Code.Corruption
+                        || String.valueOf(failure.getMessage()).contains("No such file or directory"));
     }
 }

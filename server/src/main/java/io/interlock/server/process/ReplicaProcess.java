@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.archive.Archive;
 import io.interlock.archive.History;
-import io.interlock.archive.store.RocksDbStore;
+import io.interlock.archive.ReplicaStores;
 import io.interlock.replica.Replica;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaSettings;
@@ -113,10 +113,8 @@ public final class ReplicaProcess implements AutoCloseable {
         Identity identity = new Identity(Identity.Role.REPLICA, configuration.id());
         Network network = NettyNetwork.createWithTls(TlsFiles.locate(configuration.tlsDirectory(), identity));
         Path dataDirectory = configuration.dataDirectory();
-        Archive archive = new Archive(addResource(RocksDbStore.open(dataDirectory.resolve(Archive.DIRECTORY_NAME))));
-        History history = new History(
-                addResource(RocksDbStore.open(dataDirectory.resolve(History.DIRECTORY_NAME))),
-                configuration.getHistoryRetention());
+        Archive archive = addResource(ReplicaStores.openArchive(dataDirectory));
+        History history = addResource(ReplicaStores.openHistory(dataDirectory, configuration.getHistoryRetention()));
         Executor logExecutor = createExecutor("log-writer", 1);
         Executor snapshotExecutor = createExecutor("log-snapshot", 2);
         Executor backgroundExecutor = createExecutor("background", BACKGROUND_THREAD_COUNT);
