@@ -81,9 +81,9 @@ public final class SwitchingRules {
     }
 
     private boolean isBetweenIslands() {
-        return !connectsTerminals(edge -> edge.kind() == Grid.Kind.EXTERNAL || getValue(edge) != Value.OFF)
-                && reachesCertainly(device.node1(), grid::hasSource)
-                && reachesCertainly(device.node2(), grid::hasSource);
+        return reachesCertainly(device.node1(), grid::hasSource)
+                && reachesCertainly(device.node2(), grid::hasSource)
+                && !connectsTerminals(edge -> edge.kind() == Grid.Kind.EXTERNAL || getValue(edge) != Value.OFF);
     }
 
     private boolean isUnderLoad() {
