@@ -6,15 +6,16 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 
@@ -31,20 +32,15 @@ final class MutualTls {
     private final SslContext clientContext;
 
     MutualTls(TlsFiles files) {
-        File certificate = files.certificate().toFile();
-        File privateKey = files.privateKey().toFile();
         try {
-            serverContext = buildContext(
-                    SslContextBuilder.forServer(certificate, privateKey).clientAuth(ClientAuth.REQUIRE), files);
+            KeyManagerFactory keyManager = KeyManagers.loadKeyManager(files);
+            serverContext = buildContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), files);
             // The identity in the certificate is checked instead of the host name.
             clientContext = buildContext(
-                    SslContextBuilder.forClient()
-                            .keyManager(certificate, privateKey)
-                            .endpointIdentificationAlgorithm(null),
-                    files);
-        } catch (SSLException | IllegalArgumentException e) {
+                    SslContextBuilder.forClient().keyManager(keyManager).endpointIdentificationAlgorithm(null), files);
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new UncheckedIOException(
-                    "cannot load the TLS files of " + certificate + ": " + e.getMessage(), new IOException(e));
+                    "cannot load the TLS files of " + files.certificate() + ": " + e, new IOException(e));
         }
     }
 
