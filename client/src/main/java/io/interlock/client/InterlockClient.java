@@ -12,6 +12,7 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
 import java.nio.file.Path;
@@ -29,7 +30,9 @@ import java.util.function.Function;
  * {@link ApiException}.
  */
 public final class InterlockClient implements AutoCloseable {
-    private static final int MAX_PENDING_CALLS = 100_000;
+    /** Below a replica's stream limit, because calls that queue for a stream time out before they are sent. */
+    private static final int MAX_PENDING_CALLS = 4_000;
+
     private static final int MAX_CERTIFICATE_BYTES = 1 << 20;
     private static final int CONNECTION_WINDOW_BYTES = 16 << 20;
     private static final long PROBE_INTERVAL_MS = 500;
@@ -122,6 +125,12 @@ public final class InterlockClient implements AutoCloseable {
                 .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
                 .setUseAlpn(true)
                 .setConnectTimeout(1000);
+        if (settings.urls().stream().anyMatch(url -> url.strip().startsWith("https:"))
+                && OpenSSLEngineOptions.isAvailable()) {
+            // The JDK's AES-GCM is slow until the optimizing compiler has reached it, which takes minutes at storm
+            // rate.
+            options.setSslEngineOptions(new OpenSSLEngineOptions());
+        }
         Path caCertificate = settings.caCertificate();
         if (caCertificate != null) {
             byte[] pem = FileAccess.readBytes(caCertificate, MAX_CERTIFICATE_BYTES);

@@ -20,6 +20,7 @@ import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -142,6 +143,11 @@ public final class ApiServer implements AutoCloseable {
                         .setMaxConcurrentStreams(MAX_STREAMS_PER_CONNECTION)
                         .setMaxHeaderListSize(2L * MAX_HEADER_BYTES));
         if (settings.certificate() != null && settings.privateKey() != null) {
+            if (OpenSSLEngineOptions.isAvailable()) {
+                // The JDK's AES-GCM is slow until the optimizing compiler has reached it, which takes minutes at storm
+                // rate.
+                options.setSslEngineOptions(new OpenSSLEngineOptions());
+            }
             return options.setSsl(true)
                     .setUseAlpn(true)
                     .setKeyCertOptions(new PemKeyCertOptions()

@@ -1,15 +1,11 @@
 package io.interlock.server.http;
 
 import io.interlock.core.api.Decision;
-import io.interlock.core.api.Outcome;
-import io.interlock.core.api.Permit;
-import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.User;
 import io.interlock.core.model.Action;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.ReasonCode;
 import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.http.SampleDecision;
 import io.interlock.server.http.routing.RequestDispatcher;
 import io.interlock.server.http.routing.Route;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -40,7 +36,7 @@ final class WarmUp {
     private WarmUp() {}
 
     static void exerciseCommandPath(Vertx vertx) {
-        Decision decision = createDecision();
+        Decision decision = SampleDecision.createDecision();
         Route route = Route.define(HttpMethod.POST, "/v1/{permitId}", TEXT).replyWith(Decision.class, exchange -> {
             Request.Dispatch dispatch = exchange.bindBody(Request.Dispatch.class);
             Json.read(
@@ -77,27 +73,5 @@ final class WarmUp {
                 .compose(request -> request.putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + TEXT)
                         .send(Buffer.buffer(Json.write(new Request.Dispatch(TEXT, TEXT)))))
                 .compose(HttpClientResponse::body);
-    }
-
-    private static Decision createDecision() {
-        Permit permit = new Permit(
-                TEXT, PermitState.ISSUED, TEXT, TEXT, TEXT, TEXT, Action.OPEN, false, null, 0, 0, 0, TEXT, List.of());
-        List<Reason> reasons = List.of(Reason.of(ReasonCode.TAGGED, TEXT));
-        return new Decision(
-                TEXT,
-                Outcome.REFUSED,
-                0,
-                permit,
-                reasons,
-                List.of(),
-                false,
-                0,
-                TEXT,
-                TEXT,
-                TEXT,
-                TEXT,
-                Action.OPEN,
-                false,
-                null);
     }
 }
