@@ -53,6 +53,12 @@ public final class BenchCommand implements Subcommand {
     int warmUpSeconds = 10;
 
     @Option(
+            names = "--ramp-up",
+            paramLabel = "SECONDS",
+            description = "Time from the start in which request rates rise from zero." + DEFAULT)
+    int rampUpSeconds;
+
+    @Option(
             names = "--command-rate",
             paramLabel = "N",
             description = "Commands per second, without dispatches." + DEFAULT)
@@ -115,7 +121,13 @@ public final class BenchCommand implements Subcommand {
     public Integer call() throws InterruptedException {
         BenchSettings settings = new BenchSettings(
                 new WorkloadSettings(
-                        operatorCount, commandRate, mistakePercent, dispatchDelayMs, heldPermitCount, seed),
+                        operatorCount,
+                        commandRate,
+                        mistakePercent,
+                        dispatchDelayMs,
+                        heldPermitCount,
+                        rampUpSeconds,
+                        seed),
                 new Settings(updateRate, null),
                 scenarios,
                 warmUpSeconds,

@@ -32,7 +32,7 @@ public record BenchReport(
             long over250MsCount,
             long failureCount) {}
 
-    /** {@code longestGapMs} is the longest time in which a request was waiting and none was answered. */
+    /** {@code firstCommandMs} is the latency of the earliest command of the run. {@code longestGapMs} is the longest time in which a request was waiting and none was answered. */
     public record Latencies(
             Latency request,
             Latency dispatch,
@@ -40,6 +40,7 @@ public record BenchReport(
             Latency cancellation,
             Latency heldPermit,
             Latency warmUp,
+            double firstCommandMs,
             double longestGapMs) {}
 
     /** Achieved rates per second. {@code decisions} counts answered commands and dispatches. */

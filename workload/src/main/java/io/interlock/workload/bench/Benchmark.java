@@ -50,6 +50,7 @@ public final class Benchmark {
     /** Blocks for the whole run. {@code exchangeListener} sees every exchange, on one thread. */
     public BenchReport runBenchmark(BenchSettings settings, Consumer<Exchange> exchangeListener)
             throws InterruptedException {
+        ClientWarmUp.exerciseClient();
         long initialAccidentCount = simulator.getAccidents().count();
         GridSummary grid = prepareField(settings);
         ExchangeStatistics statistics = new ExchangeStatistics();

@@ -26,6 +26,8 @@ final class ExchangeStatistics {
     private final Map<String, Long> commandCountsByStation = new HashMap<>();
     private long startTimeNs = Long.MAX_VALUE;
     private GapDetector gapDetector = new GapDetector(0);
+    private long firstCommandTimeNs = Long.MAX_VALUE;
+    private double firstCommandMs;
     private long permittedCount;
     private long refusedCount;
     private long dispatchedCount;
@@ -37,6 +39,10 @@ final class ExchangeStatistics {
     }
 
     synchronized void recordExchange(Exchange exchange) {
+        if (exchange.purpose() == Purpose.COMMAND && exchange.scheduledTimeNs() < firstCommandTimeNs) {
+            firstCommandTimeNs = exchange.scheduledTimeNs();
+            firstCommandMs = LatencyRecorder.computeLatencyUs(exchange) / 1000.0;
+        }
         if (exchange.scheduledTimeNs() < startTimeNs) {
             warmUpRecorder.recordExchange(exchange);
             return;
@@ -58,6 +64,7 @@ final class ExchangeStatistics {
                 summarizeLatency(Purpose.CANCELLATION),
                 summarizeLatency(Purpose.HELD_PERMIT),
                 warmUpRecorder.summarizeLatency(),
+                firstCommandMs,
                 gapDetector.getLongestGapMs());
     }
 

@@ -15,11 +15,15 @@ final class LatencyRecorder {
     private long lateCount;
     private long failureCount;
 
-    void recordExchange(Exchange exchange) {
+    static long computeLatencyUs(Exchange exchange) {
         long latencyUs = TimeUnit.NANOSECONDS.toMicros(exchange.answerTimeNs() - exchange.scheduledTimeNs());
+        return exchange.reply() == null ? Math.max(latencyUs, FAILURE_LATENCY_US) : latencyUs;
+    }
+
+    void recordExchange(Exchange exchange) {
+        long latencyUs = computeLatencyUs(exchange);
         if (exchange.reply() == null) {
             failureCount++;
-            latencyUs = Math.max(latencyUs, FAILURE_LATENCY_US);
         }
         if (latencyUs > DEADLINE_US) {
             lateCount++;

@@ -56,6 +56,7 @@ public final class ReportFormatter {
         appendLatency("cancellation", latencies.cancellation());
         appendLatency("held permit", latencies.heldPermit());
         appendLatency("warm-up", latencies.warmUp());
+        output.format("First command: %.1f ms%n", latencies.firstCommandMs());
         output.format("Longest gap without an answer: %.1f ms%n", latencies.longestGapMs());
     }
 

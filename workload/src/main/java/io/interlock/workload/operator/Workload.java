@@ -6,9 +6,13 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.Request;
 import io.interlock.workload.SimulatorClient;
 import io.interlock.workload.operator.Exchange.Purpose;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Runs the operators, the requests for held permits, and a few empty log entries as the latency baseline. */
@@ -17,6 +21,10 @@ public final class Workload implements AutoCloseable {
     /** Held permits are requested at a rate that would reach their number in this time without refusals. */
     private static final double HELD_PERMIT_RAMP_SECONDS = 10;
 
+    /** A client has one I/O thread, which would otherwise saturate before the cluster does. */
+    private static final int COMMAND_RATE_PER_CLIENT = 2_500;
+
+    private final List<InterlockClient> clients = new ArrayList<>();
     private final WorkloadSettings settings;
     private final SplittableRandom random;
     private final RequestScheduler scheduler;
@@ -39,24 +47,47 @@ public final class Workload implements AutoCloseable {
         random = new SplittableRandom(settings.seed());
         planner = new WorkPlanner(
                 simulator.getModel(), new HashSet<>(simulator.getTrueState().closedDevices()), random.split());
-        scheduler = new RequestScheduler(user -> client.openSession(cluster.getToken(user)), exchangeListener);
+        clients.add(client);
+        while (clients.size() * COMMAND_RATE_PER_CLIENT < settings.commandRate()) {
+            clients.add(InterlockClient.connect(cluster));
+        }
+        scheduler = new RequestScheduler(
+                user -> clients.get(Math.floorMod(user.hashCode(), clients.size()))
+                        .openSession(cluster.getToken(user)),
+                exchangeListener);
         operators = new Operators(settings, scheduler, planner, random.split());
     }
 
     public void start() {
         long nowNs = System.nanoTime();
-        scheduler.scheduleArrivals(nowNs, settings.commandRate(), random.split(), operators::sendNextCommand);
+        scheduleRampedArrivals(nowNs, settings.commandRate(), operators::sendNextCommand);
         scheduler.scheduleArrivals(nowNs, EMPTY_ENTRY_RATE, random.split(), this::commitEmptyEntry);
         if (settings.heldPermitCount() > 0) {
             double rate = Math.max(1, settings.heldPermitCount() / HELD_PERMIT_RAMP_SECONDS);
-            scheduler.scheduleArrivals(nowNs, rate, random.split(), this::requestHeldPermit);
+            scheduleRampedArrivals(nowNs, rate, this::requestHeldPermit);
         }
     }
 
     /** Stops sending and waits for every pending answer. Unfinished jobs stay as they are, and permits expire. */
     @Override
     public void close() {
-        scheduler.stop();
+        try {
+            scheduler.stop();
+        } finally {
+            // The first client belongs to the caller.
+            clients.stream().skip(1).forEach(InterlockClient::close);
+        }
+    }
+
+    /** Thins a Poisson process during the ramp-up. */
+    private void scheduleRampedArrivals(long startTimeNs, double ratePerSecond, LongConsumer action) {
+        long rampUpNs = TimeUnit.SECONDS.toNanos(settings.rampUpSeconds());
+        SplittableRandom arrivalRandom = random.split();
+        scheduler.scheduleArrivals(startTimeNs, ratePerSecond, arrivalRandom, timeNs -> {
+            if (rampUpNs == 0 || arrivalRandom.nextLong(rampUpNs) < timeNs - startTimeNs) {
+                action.accept(timeNs);
+            }
+        });
     }
 
     private void commitEmptyEntry(long scheduledTimeNs) {
