@@ -93,7 +93,11 @@ final class LocalReplicaService implements ReplicaService {
 
     @Override
     public CompletableFuture<Optional<Permit>> findPermit(String permitId) {
-        return queryArchive(archive -> Optional.ofNullable(archive.findResource(Permit.class, permitId)));
+        // Clients poll outstanding permits, and an archive query would write the backlog each time.
+        return queryState(Consistency.LINEARIZABLE, state -> Optional.ofNullable(state.findOutstandingPermit(permitId)))
+                .thenCompose(outstanding -> outstanding.isPresent()
+                        ? CompletableFuture.completedFuture(outstanding)
+                        : queryArchive(archive -> Optional.ofNullable(archive.findResource(Permit.class, permitId))));
     }
 
     @Override

@@ -55,6 +55,9 @@ public final class RocksDbStore implements KeyValueStore {
             .setTableFormatConfig(TABLE_CONFIGURATION)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setMaxWriteBufferNumber(4)
+            // Each new request looks up its absent requestId on the state thread.
+            .setMemtablePrefixBloomSizeRatio(0.03)
+            .setMemtableWholeKeyFiltering(true)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setBytesPerSync(WRITEBACK_BYTES)
             .setWalBytesPerSync(WRITEBACK_BYTES)

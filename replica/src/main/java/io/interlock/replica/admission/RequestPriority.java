@@ -11,7 +11,8 @@ public final class RequestPriority {
 
     /**
      * Returns whether {@code request} may be needed to open a breaker in an emergency: the command itself, or any
-     * dispatch, which finishes work that was already admitted.
+     * dispatch, which finishes work that was already admitted. A cancellation is urgent too, because each
+     * outstanding permit can block an opening and makes later checks slower.
      */
     public static boolean isUrgent(Request request, GridModel model) {
         if (request instanceof Request.Command command && command.action() == Action.OPEN) {
@@ -20,6 +21,6 @@ public final class RequestPriority {
                     && model.isSwitch(point)
                     && model.getSwitchKind(point).isLoadBreaking();
         }
-        return request instanceof Request.Dispatch;
+        return request instanceof Request.Dispatch || request instanceof Request.CancelPermit;
     }
 }

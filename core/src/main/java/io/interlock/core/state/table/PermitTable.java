@@ -161,10 +161,16 @@ public final class PermitTable {
 
     /** Completes the acknowledged commands of {@code point} whose target position is {@code reading}. */
     void applyReading(int point, Reading reading, Transaction transaction) {
-        for (TrackedPermit tracked : getPermitsInField(point)) {
-            Reading target = tracked.getPermit().action() == Action.CLOSE ? Reading.CLOSED : Reading.OPEN;
-            if (tracked.acknowledged() && reading == target) {
-                changeState(tracked, PermitState.COMPLETED, "", transaction);
+        if (reading.isUnknown()) {
+            return;
+        }
+        for (OutstandingCommand outstanding : List.copyOf(grid.getTopology().getOutstanding(point))) {
+            Reading target = outstanding.command().action() == Action.CLOSE ? Reading.CLOSED : Reading.OPEN;
+            if (outstanding.dispatched() && reading == target) {
+                TrackedPermit tracked = requireNonNull(findPermit(outstanding.permitId()));
+                if (tracked.acknowledged()) {
+                    changeState(tracked, PermitState.COMPLETED, "", transaction);
+                }
             }
         }
     }
