@@ -21,11 +21,13 @@ public final class ChildProcess {
     private final Path logFile;
     private volatile Process process;
 
-    ChildProcess(String command, Path configurationFile, Path logFile, String classPath) {
+    ChildProcess(
+            String command, Path configurationFile, Path logFile, String classPath, boolean usesOptimizingCompiler) {
         this.logFile = logFile;
         builder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "@" + JvmOptions.locate(configurationFile),
+                        "-XX:TieredStopAtLevel=" + (usesOptimizingCompiler ? 4 : 1),
                         "--enable-native-access=ALL-UNNAMED",
                         "-D" + SUPERVISED_PROPERTY + "=true",
                         MAIN_CLASS,

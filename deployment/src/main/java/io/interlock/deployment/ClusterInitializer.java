@@ -76,7 +76,7 @@ public final class ClusterInitializer {
                 null);
         Path file = directory.getReplicaFile(replica);
         Json.write(file, configuration);
-        JvmOptions.writeForService(file, model);
+        JvmOptions.writeForReplica(file, model);
         issuer.writeTlsFiles(file.resolveSibling(TLS_DIRECTORY), List.of(identity), List.of(replica.hostName()));
     }
 

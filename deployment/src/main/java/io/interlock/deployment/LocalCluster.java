@@ -23,11 +23,17 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** The optimizing compiler takes 10 s of CPU time in each process: too much for few cores, useless for a tiny grid. */
+    private static final int MIN_CORES_FOR_OPTIMIZATION = 5;
+
+    private static final int MIN_SWITCHES_FOR_OPTIMIZATION = 2_000;
+
     private final LocalClusterOptions options;
     private final DeploymentDirectory directory;
     private final PortAllocator ports;
     private final SimulatedField field;
     private final Map<String, ChildProcess> processes = new LinkedHashMap<>();
+    private final boolean usesOptimizingCompiler;
     private boolean isClosed;
 
     private LocalCluster(LocalClusterOptions options, PortAllocator ports) {
@@ -35,6 +41,8 @@ public final class LocalCluster implements AutoCloseable {
         this.ports = ports;
         directory = new DeploymentDirectory(options.directory);
         ModelDefinition model = ModelFiles.read(options.modelFile);
+        usesOptimizingCompiler = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_OPTIMIZATION
+                && model.switches().size() >= MIN_SWITCHES_FOR_OPTIMIZATION;
         List<Integer> iec104Ports = Stream.generate(() -> ports.allocatePorts(1))
                 .limit(Math.clamp(
                         options.iec104StationCount, 0, model.stations().size()))
@@ -79,7 +87,8 @@ public final class LocalCluster implements AutoCloseable {
                         command,
                         configurationFile,
                         options.directory.resolve("logs").resolve(name + ".log"),
-                        options.classPath));
+                        options.classPath,
+                        usesOptimizingCompiler));
     }
 
     /** Waits until replica {@code replicaId} is ready and sees all stations fresh. Fails if a process exits meanwhile. */
