@@ -36,6 +36,7 @@
     <!-- Records carry primitive arrays and enums index arrays by design, so those two checks are off. -->
     <errorprone.options>-XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
     <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED</argLine>
+    <powsybl.version>7.5.1</powsybl.version>
   </properties>
 
   <dependencyManagement>

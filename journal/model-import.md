@@ -42,8 +42,10 @@ two snapshots five minutes apart, while 43 real ones do. Only the last option wa
 ## Disconnected terminals
 
 SSH is one snapshot, and a gap from it would outlive the next switching operation. An inserted switch would be unknown forever.
-So the equipment stays connected and the report lists it. The remaining risk, assumed synchronism across a line
-that is physically disconnected behind closed switches, is stated in the manual.
+The first version therefore kept the equipment connected and warned. That proves synchronism across a physical gap behind
+closed switches, which permits an out-of-phase close. Being unknown is the honest state, so a switch is now inserted; it can
+only refuse. `--assume-connected` gives the first behavior, and the table above uses it. Treating
+`inService=false` as a gap too failed: Svedala sets it on all 143 lines and transformers, whose terminals are connected.
 
 ## Archives
 

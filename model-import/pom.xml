@@ -9,10 +9,6 @@
   <artifactId>interlock-model-import</artifactId>
   <description>IIDM and CGMES import.</description>
 
-  <properties>
-    <powsybl.version>7.5.1</powsybl.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
@@ -89,4 +85,18 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -25,10 +25,11 @@ public final class ModelImporter {
     /**
      * Imports a file, archive or directory.
      *
+     * @param assumesConnected whether disconnected terminals count as connected instead of unknown
      * @param progress receives one line at the start of each step
      * @throws InvalidInputException if any conducting equipment cannot be mapped, or the input is malformed
      */
-    public static Result importModel(Path input, Consumer<String> progress) {
+    public static Result importModel(Path input, boolean assumesConnected, Consumer<String> progress) {
         SourceNetwork network = new SourceNetwork();
         String sourceFormat;
         progress.accept("Opening " + input);
@@ -36,6 +37,9 @@ public final class ModelImporter {
             files.addPath(input);
             files.getSkippedNames().forEach(name -> network.addWarning(ImportWarning.FILE_SKIPPED, name));
             sourceFormat = readDocuments(input, files.getDocuments(), network, progress);
+        }
+        if (assumesConnected) {
+            network.connectTerminals();
         }
         progress.accept("Mapping " + network.getEquipment().size() + " pieces of equipment");
         GridModel model = GridModel.compile(ModelAssembler.assembleModel(network));

@@ -8,6 +8,8 @@ import static io.interlock.modelimport.CimDocumentBuilder.formatValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.interlock.core.model.Action;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition.Branch;
 import io.interlock.core.model.ModelDefinition.Node;
 import io.interlock.core.model.ModelDefinition.Source;
@@ -16,9 +18,18 @@ import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.ModelDefinition.VoltageSensor;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
+import io.interlock.core.rules.CommandChecker;
+import io.interlock.core.rules.ReadingAges;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.RuleModes;
+import io.interlock.core.topology.Command;
+import io.interlock.core.topology.Reading;
+import io.interlock.core.topology.TopologyState;
 import io.interlock.modelimport.assembly.ImportWarning;
 import io.interlock.modelimport.assembly.Role;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -135,18 +146,43 @@ class CgmesMappingTest extends ImportTestBase {
     }
 
     @Test
-    void opensSwitchButKeepsLineWithDisconnectedTerminal() {
-        document.addEquipment("ACLineSegment", "L", "a2", "b1");
+    void provesNeitherSynchronismNorIsolationAcrossADisconnectedTerminal() {
+        document.addEquipment("ACLineSegment", "L", "a1", "b1")
+                .addEquipment("SynchronousMachine", "G2", "b1")
+                .addSwitch("Breaker", "tie", true, "a1", "b1")
+                .addEquipment("PowerTransformer", "T", "a2", "a3")
+                .addSwitch("GroundDisconnector", "Q8", true, "a3");
         secondDocument
                 .updateObject("Terminal", "L.t1", formatValue("ACDCTerminal.connected", false))
-                .updateObject("Terminal", "Q0.t2", formatValue("ACDCTerminal.connected", false))
-                .updateObject("Equipment", "L", formatValue("Equipment.inService", false));
+                .updateObject("Equipment", "T", formatValue("Equipment.inService", false));
         var result = importDocuments();
+        assertThat(getWarnedIds(result, ImportWarning.TERMINAL_GAP))
+                .containsExactlyInAnyOrder("L#gap1", "T#gap1", "T#gap2");
+
+        IdIndex points = result.model().getPoints();
+        TopologyState topology = new TopologyState(result.model());
+        Map.of("Q0", Reading.CLOSED, "tie", Reading.OPEN, "Q8", Reading.OPEN)
+                .forEach((device, reading) -> topology.setReading(points.requireIndex(device), reading));
+        CommandChecker checker = new CommandChecker(topology, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
+        Map.of("tie", ReasonCode.UNSYNCHRONIZED_PARALLEL, "Q8", ReasonCode.EARTH_ENERGIZED)
+                .forEach((device, expected) -> assertThat(
+                                checker.checkCommand(new Command(points.requireIndex(device), Action.CLOSE, false))
+                                        .reasons())
+                        .extracting(Reason::code)
+                        .contains(expected));
+    }
+
+    @Test
+    void opensASwitchButConnectsALineWhenTerminalsAreAssumedConnected() {
+        document.addEquipment("ACLineSegment", "L", "a2", "b1")
+                .updateObject("Terminal", "L.t1", formatValue("ACDCTerminal.connected", false))
+                .updateObject("Terminal", "Q0.t2", formatValue("ACDCTerminal.connected", false));
+        var result =
+                ModelImporter.importModel(writeFile("input.xml", encodeText(document.buildXml())), true, line -> {});
         assertThat(result.model().getDefinition().switches())
                 .extracting(Switch::id, Switch::normalPosition)
                 .containsExactly(tuple("Q0", Position.OPEN));
         assertThat(getSection(result, "a2")).isEqualTo(getSection(result, "b1"));
-        assertThat(getWarnedIds(result, ImportWarning.TERMINAL_KEPT_CONNECTED)).containsExactly("L");
     }
 
     @Test

@@ -13,16 +13,12 @@ import io.interlock.core.modelreview.ModelReview;
 import io.interlock.core.topology.Coloring;
 import io.interlock.modelimport.assembly.Role;
 import java.io.IOException;
-import java.net.JarURLConnection;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,8 +37,8 @@ class ConformityModelsTest extends ImportTestBase {
     })
     void agreesWithPowsybl(String resourcePattern, int expectedSwitchCount, int expectedIslandCount)
             throws IOException {
-        extractResources(resourcePattern);
-        ModelImporter.Result result = importPath(directory);
+        ConformityModels.extractFiles(resourcePattern, directory);
+        ModelImporter.Result result = ModelImporter.importModel(directory, true, line -> {});
         Network reference = convertWithPowsybl();
 
         assertThat(result.model().getSwitchCount()).isEqualTo(expectedSwitchCount);
@@ -91,24 +87,9 @@ class ConformityModelsTest extends ImportTestBase {
         parameters.setProperty("iidm.import.cgmes.cgm-with-subnetworks", "false");
         // By default PowSyBl pairs only two lines at a boundary point, and ReliCapGrid has one with three.
         parameters.setProperty("iidm.import.cgmes.convert-boundary", "true");
-        // By default it also separates a line with a disconnected terminal, as in MiniGrid; the import keeps it.
+        // By default it also separates a line with a disconnected terminal, as in MiniGrid; here both keep it.
         parameters.setProperty("iidm.import.cgmes.create-fictitious-switches-for-disconnected-terminals-mode", "NEVER");
         return new CgmesImport()
                 .importData(new DirectoryDataSource(directory, ""), new NetworkFactoryImpl(), parameters);
-    }
-
-    private void extractResources(String pattern) throws IOException {
-        var connection = (JarURLConnection)
-                ConformityModelsTest.class.getResource("/cgmes3-test-models").openConnection();
-        connection.setUseCaches(false);
-        try (JarFile jar = connection.getJarFile()) {
-            for (JarEntry entry : jar.stream()
-                    .filter(candidate -> candidate.getName().matches(pattern) && !candidate.isDirectory())
-                    .toList()) {
-                writeFile(
-                        Path.of(entry.getName()).getFileName().toString(),
-                        jar.getInputStream(entry).readAllBytes());
-            }
-        }
     }
 }

@@ -23,7 +23,7 @@ abstract class ImportTestBase {
     Path directory;
 
     static ModelImporter.Result importPath(Path input) {
-        return ModelImporter.importModel(input, line -> {});
+        return ModelImporter.importModel(input, false, line -> {});
     }
 
     static byte[] encodeText(String text) {

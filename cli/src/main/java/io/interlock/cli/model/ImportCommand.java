@@ -45,6 +45,12 @@ final class ImportCommand implements Callable<Integer> {
             description = "Write a JSON report of what each piece of equipment became.")
     private @Nullable Path reportFile;
 
+    @Option(
+            names = "--assume-connected",
+            description =
+                    "Count disconnected ends of lines and transformers as connected instead of unknown. Safe only if none is a physical gap.")
+    private boolean assumesConnected;
+
     @Override
     public Integer call() {
         List<Path> paths = Stream.of(input, outputFile, reportFile)
@@ -54,7 +60,7 @@ final class ImportCommand implements Callable<Integer> {
         if (Set.copyOf(paths).size() < paths.size()) {
             throw new InvalidInputException("INPUT, --output and --report must be different files");
         }
-        ModelImporter.Result result = ModelImporter.importModel(input, printer::printProgress);
+        ModelImporter.Result result = ModelImporter.importModel(input, assumesConnected, printer::printProgress);
         ModelReview review = ModelReview.reviewModel(result.model());
         if (reportFile != null) {
             Json.write(reportFile, result.report());

@@ -10,8 +10,11 @@ public enum ImportWarning {
     OPEN_LINK(
             "Open fictitious switches, fuses and jumpers stay switches, and are unknown until their station reports them."),
     FIXED_LINK("Closed fuses, jumpers and cuts became lines; update the model before removing one."),
-    TERMINAL_KEPT_CONNECTED(
-            "Equipment with a disconnected terminal stays connected; only switches separate it from the network."),
+    TERMINAL_KEPT_CONNECTED("Sources, loads and busbars with a disconnected terminal stay connected."),
+    TERMINAL_GAP(
+            "Disconnected ends of lines and transformers became switches, and are unknown until their station reports them."),
+    OUT_OF_SERVICE(
+            "Lines and transformers out of service stay connected where their terminals say so; delete those that do not exist."),
     DIRECT_EARTH(
             "Earths without a switch of their own became earthing switches, and are unknown until their station reports them."),
     BOTH_ENDS_ON_ONE_NODE("Equipment with both ends on one node got an auxiliary node that is joined to the first."),

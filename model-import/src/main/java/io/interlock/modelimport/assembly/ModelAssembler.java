@@ -41,6 +41,7 @@ public final class ModelAssembler {
         EarthResolver.resolveEarths(network);
         addSourcesAtLineEnds(network);
         NodeLocator.locateNodes(network);
+        GapInserter.insertGaps(network);
         network.throwIfInvalid();
         return new ModelAssembler(network).buildModel();
     }

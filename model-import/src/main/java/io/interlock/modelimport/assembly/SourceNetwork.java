@@ -5,9 +5,11 @@ import io.interlock.core.model.ModelDefinition.Station;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,10 @@ public final class SourceNetwork {
     public record Location(
             @Nullable String station, @Nullable Double nominalKv) {}
 
+    /** The end of a piece of equipment at {@code nodeIndex} of its nodes. */
+    public record Terminal(String equipmentId, int nodeIndex) {}
+
+    private final Set<Terminal> disconnectedTerminals = new HashSet<>();
     private final List<Station> stations = new ArrayList<>();
     private final Map<String, Location> locationsByNode = new HashMap<>();
     private final List<Equipment> equipment = new ArrayList<>();
@@ -43,6 +49,20 @@ public final class SourceNetwork {
 
     public void addEquipment(Equipment item) {
         equipment.add(item);
+    }
+
+    /** Records that a conductor was disconnected at {@code terminal} at the time of the export. */
+    public void addDisconnectedTerminal(Terminal terminal) {
+        disconnectedTerminals.add(terminal);
+    }
+
+    /** Treats all terminals as connected. */
+    public void connectTerminals() {
+        disconnectedTerminals.clear();
+    }
+
+    boolean isDisconnected(Terminal terminal) {
+        return disconnectedTerminals.contains(terminal);
     }
 
     public void addWarning(ImportWarning warning, String element) {

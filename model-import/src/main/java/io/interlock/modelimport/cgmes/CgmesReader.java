@@ -10,11 +10,13 @@ import io.interlock.modelimport.input.Document;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.namespace.QName;
 
@@ -37,6 +39,7 @@ public final class CgmesReader {
     private final ContainerResolver containers;
     private final Map<String, List<CimObject>> terminalsByEquipment = new HashMap<>();
     private final Map<String, List<String>> tapNodesByLine = new HashMap<>();
+    private final Map<String, Set<String>> disconnectedNodesByBranch = new HashMap<>();
 
     private CgmesReader(CimDataset dataset, SourceNetwork target) {
         this.dataset = dataset;
@@ -75,6 +78,30 @@ public final class CgmesReader {
         target.replaceEquipment(item -> item.withNodes(
                 Stream.concat(item.nodes().stream(), tapNodesByLine.getOrDefault(item.id(), List.of()).stream())
                         .toList()));
+        for (Equipment item : target.getEquipment()) {
+            Set<String> disconnectedNodes = disconnectedNodesByBranch.getOrDefault(item.id(), Set.of());
+            IntStream.range(0, item.nodes().size())
+                    .filter(index -> disconnectedNodes.contains(item.nodes().get(index)))
+                    .forEach(index -> target.addDisconnectedTerminal(new SourceNetwork.Terminal(item.id(), index)));
+        }
+    }
+
+    /** {@code part} is {@code branch} itself, or a clamp or cut on it. */
+    private void collectDisconnectedNodes(CimObject branch, CimObject part) {
+        boolean isInService = branch.getBoolean(CimProperty.EQUIPMENT_IN_SERVICE, true)
+                && part.getBoolean(CimProperty.EQUIPMENT_IN_SERVICE, true);
+        if (!isInService) {
+            target.addWarning(ImportWarning.OUT_OF_SERVICE, part.getId());
+        }
+        for (CimObject terminal : getTerminals(part)) {
+            String node = terminal.findValue(CimProperty.TERMINAL_NODE);
+            // A terminal's own state takes precedence: some exports mark all their equipment as out of service.
+            if (node != null && !terminal.getBoolean(CimProperty.TERMINAL_CONNECTED, isInService)) {
+                disconnectedNodesByBranch
+                        .computeIfAbsent(branch.getId(), unused -> new HashSet<>())
+                        .add(node);
+            }
+        }
     }
 
     private void indexTerminals() {
@@ -187,6 +214,7 @@ public final class CgmesReader {
             tapNodesByLine
                     .computeIfAbsent(segment.getId(), unused -> new ArrayList<>())
                     .addAll(nodes);
+            collectDisconnectedNodes(segment, object);
             addWithRole(object, Role.PART_OF_LINE, nodes);
         }
     }
@@ -202,7 +230,9 @@ public final class CgmesReader {
 
     private void addWithRole(CimObject object, Role role, List<String> nodes) {
         boolean open = isOpen(object);
-        if (open && !role.isSwitch() && role != Role.EARTH) {
+        if (role == Role.LINE || role == Role.TRANSFORMER) {
+            collectDisconnectedNodes(object, object);
+        } else if (open && !role.isSwitch() && role != Role.EARTH && role != Role.PART_OF_LINE) {
             target.addWarning(ImportWarning.TERMINAL_KEPT_CONNECTED, object.getId());
         }
         if (role.isSwitch()

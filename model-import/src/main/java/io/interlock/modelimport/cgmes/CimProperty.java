@@ -19,6 +19,7 @@ enum CimProperty {
     BOUNDARY_POINT_NODE("BoundaryPoint.ConnectivityNode"),
     BOUNDARY_POINT_IS_DC("BoundaryPoint.isDirectCurrent"),
     EQUIPMENT_CONTAINER("Equipment.EquipmentContainer"),
+    EQUIPMENT_IN_SERVICE("Equipment.inService"),
     EQUIPMENT_BASE_VOLTAGE("ConductingEquipment.BaseVoltage"),
     BAY_VOLTAGE_LEVEL("Bay.VoltageLevel"),
     BAY_SUBSTATION("Bay.Substation"),

@@ -1,18 +1,14 @@
 package io.interlock.systemtests.controlroom;
 
+import static io.interlock.systemtests.controlroom.Plans.createPlan;
+import static io.interlock.systemtests.controlroom.Plans.runPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.client.Session;
-import io.interlock.core.api.Decision;
-import io.interlock.core.api.Outcome;
-import io.interlock.core.api.Permit;
-import io.interlock.core.api.PermitState;
-import io.interlock.core.api.Request;
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
-import io.interlock.core.schedule.ScheduleStep;
 import io.interlock.systemtests.harness.TestCluster;
 import io.interlock.workload.SimulatorClient;
 import java.nio.file.Path;
@@ -20,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,23 +48,6 @@ class PlansTest {
                 }
             }
             assertThat(simulator.getAccidents().count()).isZero();
-        }
-    }
-
-    private static Plan createPlan(Session session, PlanRequest.Goal goal, String line) {
-        return session.createPlan(new PlanRequest(goal, PlanRequest.Equipment.LINE, line))
-                .join();
-    }
-
-    private static void runPlan(Session session, Plan plan) {
-        assertThat(plan.steps()).as("%s", plan).isNotEmpty();
-        for (ScheduleStep step : plan.steps()) {
-            Decision decision = session.submitCommand(new Request.Command(
-                            UUID.randomUUID().toString(), step.device(), step.action(), step.synchronize(), null, true))
-                    .join();
-            assertThat(decision.outcome()).as("%s", decision).isEqualTo(Outcome.DISPATCHED);
-            Permit permit = session.awaitFieldResult(decision.permitId()).join();
-            assertThat(permit.state()).as("%s", permit).isEqualTo(PermitState.COMPLETED);
         }
     }
 }
