@@ -28,6 +28,7 @@ import io.interlock.protocol.station.Snapshot;
 import io.interlock.protocol.station.StationMessage;
 import io.interlock.protocol.station.SwitchState;
 import io.interlock.transport.Identity;
+import io.interlock.transport.simulation.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -68,6 +69,23 @@ class StationLinkTest extends SimulatedGatewayTest {
                 .filter(index -> reports.get(index).fromSequence()
                         != reports.get(index - 1).toSequence())
                 .count();
+    }
+
+    @Test
+    void limitsTheSnapshotsAndConnectionsOfAStationThatKeepsReconnecting() {
+        SimulatedProcess process = world.startProcess("reconnecting");
+        List<FakeStation> connections = new ArrayList<>();
+        for (int count = 0; count < 200; count++) {
+            connections.add(new FakeStation(process, new Identity(Identity.Role.STATION, "A")));
+            runForMs(25);
+        }
+        assertThat(leader.getReports("A"))
+                .filteredOn(report -> report.snapshot() != null)
+                .hasSizeBetween(10, 21);
+        assertThat(connections).filteredOn(connection -> !connection.isClosed).hasSizeLessThanOrEqualTo(4);
+        assertThat(leader.getAgeMs("B")).isBetween(0L, 250L);
+        runForMs(3_000);
+        assertThat(leader.getAgeMs("A")).isBetween(0L, 250L);
     }
 
     @Nested
@@ -371,6 +389,8 @@ class StationLinkTest extends SimulatedGatewayTest {
         }
 
         private void sendOnNewLink(byte[] frame) {
+            // Stays within the rate of new connections, so that each frame meets a subscribed link.
+            runForMs(500);
             FakeStation peer = connectStation("A");
             runForMs(5);
             peer.sendFrame(frame);

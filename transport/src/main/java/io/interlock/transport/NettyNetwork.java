@@ -12,9 +12,11 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -59,6 +61,7 @@ public final class NettyNetwork implements Network {
             Framing framing,
             Function<EventLoop, ConnectionHandler> handlerFactory) {
         var distributor = new ChannelInboundHandlerAdapter() {
+            private final HandshakeLimiter limiter = new HandshakeLimiter();
             private int acceptedCount;
 
             @Override
@@ -66,7 +69,7 @@ public final class NettyNetwork implements Network {
                 Channel channel = (Channel) message;
                 EventLoop loop = loops.get(Math.floorMod(acceptedCount++, loops.size()));
                 channel.pipeline().addLast(createInitializer(framing, () -> handlerFactory.apply(loop), null));
-                ((NettyEventLoop) loop).getDelegate().register(channel);
+                registerChannel(channel, (NettyEventLoop) loop, limiter);
             }
         };
         ChannelFuture binding = new ServerBootstrap()
@@ -103,6 +106,27 @@ public final class NettyNetwork implements Network {
                             "cannot connect to " + address + ": " + NettyConnection.describeError(attempt.cause())));
                 }
             }));
+        });
+    }
+
+    /** Hands an accepted channel to {@code loop}, or closes it before any TLS work if its address is over a limit. */
+    private static void registerChannel(Channel channel, NettyEventLoop loop, HandshakeLimiter limiter) {
+        long acceptedNs = loop.getMonotonicTimeNs();
+        if (!(channel.remoteAddress() instanceof InetSocketAddress remote)
+                || !limiter.tryStartHandshake(remote.getAddress(), acceptedNs)) {
+            channel.unsafe().closeForcibly();
+            return;
+        }
+        InetAddress address = remote.getAddress();
+        loop.getDelegate().register(channel).addListener(registration -> {
+            SslHandler handler = channel.pipeline().get(SslHandler.class);
+            if (handler == null) {
+                limiter.finishHandshake(address);
+            } else {
+                handler.handshakeFuture().addListener(handshake -> limiter.finishHandshake(address));
+                channel.closeFuture()
+                        .addListener(close -> limiter.recordClose(address, acceptedNs, loop.getMonotonicTimeNs()));
+            }
         });
     }
 

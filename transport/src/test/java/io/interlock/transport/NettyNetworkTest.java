@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -108,6 +110,18 @@ class NettyNetworkTest {
     void reportsAddressInUse() {
         assertThatThrownBy(() -> NettyNetwork.createPlain().listen(loop, address, FRAMING, () -> server))
                 .hasMessageStartingWith("cannot listen on " + address);
+    }
+
+    @Test
+    void acceptsAStationAfterManyAbandonedHandshakes() throws Exception {
+        for (int count = 0; count < 2 * HandshakeLimiter.MAX_PENDING_HANDSHAKES; count++) {
+            new Socket(
+                            InetAddress.getLoopbackAddress(),
+                            Addresses.parse(address).getPort())
+                    .close();
+        }
+        Reconnector.start(createNetwork(authority, STATION), loop, address, GATEWAY, FRAMING, 100_000_000, client);
+        assertThat(server.takeEvent()).isEqualTo("open " + STATION);
     }
 
     private void connectStation(Framing framing) throws Exception {

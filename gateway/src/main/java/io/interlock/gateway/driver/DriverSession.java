@@ -58,6 +58,9 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
 
     protected abstract void handleCommand(FieldCommand command, long nowNs);
 
+    /** Runs once, after either end has closed the connection. */
+    protected void handleClose() {}
+
     /** Tells the station about an error, if the protocol has a message for that. */
     protected void sendError(String message, boolean isFatal) {}
 
@@ -182,6 +185,7 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
         timer.cancel();
         endStream();
         context.openSessions().remove(this);
+        handleClose();
     }
 
     /** Makes text that may come from a station safe for one line of the log. */

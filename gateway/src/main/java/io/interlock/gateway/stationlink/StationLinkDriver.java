@@ -11,10 +11,11 @@ import io.interlock.transport.Network;
 public record StationLinkDriver(Network network, String address, long probeIntervalNs) implements StationDriver {
     @Override
     public Cancellable start(DriverContext context) {
+        LinkLimiter limiter = new LinkLimiter();
         return network.listen(
                 context.loops(),
                 address,
                 Framing.ofLengthPrefix(StationProtocol.MAX_FRAME_BYTES),
-                loop -> new StationLinkSession(context, loop, probeIntervalNs));
+                loop -> new StationLinkSession(context, loop, probeIntervalNs, limiter));
     }
 }

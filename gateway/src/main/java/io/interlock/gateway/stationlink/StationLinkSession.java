@@ -28,14 +28,16 @@ final class StationLinkSession extends DriverSession {
     private static final long IDLE_TIMEOUT_SECONDS = 60;
 
     private final ProbeWindow probes = new ProbeWindow();
+    private final LinkLimiter limiter;
     private String station = "";
     private boolean isSubscribed;
     private boolean isUnknownStationReported;
     private long subscribedIncarnation;
     private long lastFrameNs;
 
-    StationLinkSession(DriverContext context, EventLoop loop, long probeIntervalNs) {
+    StationLinkSession(DriverContext context, EventLoop loop, long probeIntervalNs, LinkLimiter limiter) {
         super(context, loop, probeIntervalNs);
+        this.limiter = limiter;
     }
 
     @Override
@@ -50,7 +52,13 @@ final class StationLinkSession extends DriverSession {
             throw new InvalidInputException("the certificate names " + peer + ", expected a station");
         }
         station = peer.id();
+        limiter.addSession(station, this);
         handleTimer(nowNs);
+    }
+
+    @Override
+    protected void handleClose() {
+        limiter.removeSession(station, this);
     }
 
     @Override
@@ -62,6 +70,10 @@ final class StationLinkSession extends DriverSession {
                 isUnknownStationReported = true;
                 reportProblem("station '" + station + "' is not in the model");
             }
+            return;
+        }
+        if (!isSubscribed && !limiter.trySubscribe(station, nowNs)) {
+            // Closing would only make the station dial again.
             return;
         }
         if (!isSubscribed || subscribedIncarnation != cluster.incarnation()) {

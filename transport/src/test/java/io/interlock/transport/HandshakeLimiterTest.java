@@ -1,0 +1,39 @@
+package io.interlock.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HandshakeLimiterTest {
+    private static final InetAddress ADDRESS = InetAddress.getLoopbackAddress();
+    private final HandshakeLimiter limiter = new HandshakeLimiter();
+
+    @Test
+    void limitsShortConnectionsOfOneAddressOnly() throws UnknownHostException {
+        IntStream.range(0, 100_000).forEach(index -> limiter.recordClose(ADDRESS, 0, 0));
+        assertThat(limiter.tryStartHandshake(ADDRESS, SECONDS.toNanos(4))).isFalse();
+        assertThat(limiter.tryStartHandshake(InetAddress.getByAddress(new byte[] {127, 0, 0, 2}), 0))
+                .isTrue();
+        assertThat(limiter.tryStartHandshake(ADDRESS, SECONDS.toNanos(5))).isTrue();
+    }
+
+    @Test
+    void admitsThousandsOfStationsAfterTheirLinksDrop() {
+        long nowNs = SECONDS.toNanos(60);
+        for (int count = 0; count < 10_000; count++) {
+            limiter.recordClose(ADDRESS, 0, nowNs);
+            assertThat(limiter.tryStartHandshake(ADDRESS, nowNs)).isTrue();
+            limiter.finishHandshake(ADDRESS);
+        }
+    }
+
+    @Test
+    void limitsPendingHandshakes() {
+        assertThat(IntStream.range(0, 5_000).filter(index -> limiter.tryStartHandshake(ADDRESS, 0)))
+                .hasSize(HandshakeLimiter.MAX_PENDING_HANDSHAKES);
+    }
+}
