@@ -1,5 +1,6 @@
 package io.interlock.deployment;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -52,11 +54,50 @@ public final class ClusterInitializer {
         Json.write(directory.getDeploymentFile(), deployment);
     }
 
+    /** Writes the addresses of the deployment to existing configuration files, and keeps their other settings. */
+    void updateAddresses() {
+        for (Host replica : deployment.replicas()) {
+            editConfiguration(
+                    directory.getReplicaFile(replica),
+                    configuration -> configuration
+                            .putPOJO("peers", mapAddresses(Host::getPeerAddress))
+                            .put("gatewayAddress", replica.getLinkAddress())
+                            .withObjectProperty("http")
+                            .put("address", replica.getHttpAddress())
+                            .putPOJO("peerUrls", listReplicaUrls()));
+        }
+        for (Host gateway : deployment.gateways()) {
+            editConfiguration(
+                    directory.getGatewayFile(gateway),
+                    configuration -> configuration
+                            .put("stationAddress", gateway.getLinkAddress())
+                            .putPOJO("replicas", mapAddresses(Host::getLinkAddress))
+                            .put("metricsAddress", gateway.getHttpAddress()));
+        }
+        writeStationGateways();
+        Json.write(directory.getDeploymentFile(), deployment);
+    }
+
+    private static void editConfiguration(Path file, Consumer<ObjectNode> editor) {
+        ObjectNode configuration = Json.read(file, ObjectNode.class);
+        editor.accept(configuration);
+        Json.write(file, configuration);
+    }
+
+    private List<String> listReplicaUrls() {
+        return deployment.replicas().stream().map(deployment::getUrl).toList();
+    }
+
+    private void writeStationGateways() {
+        Json.write(
+                directory.getFieldDirectory().resolve("station-gateways.json"),
+                SimulatedField.assignGateways(deployment, model));
+    }
+
     private void writeReplica(Host replica, CertificateIssuer issuer) {
         Identity identity = new Identity(Identity.Role.REPLICA, replica.id());
         TlsFiles tls = TlsFiles.locate(TLS_DIRECTORY, identity);
-        List<String> urls =
-                deployment.replicas().stream().map(deployment::getUrl).toList();
+        List<String> urls = listReplicaUrls();
         HttpSettings http = deployment.https()
                 ? new HttpSettings(replica.getHttpAddress(), tls.certificate(), tls.privateKey(), urls, null)
                 : HttpSettings.createPlain(replica.getHttpAddress(), urls);
@@ -102,9 +143,7 @@ public final class ClusterInitializer {
     private void writeField(CertificateIssuer issuer) {
         Path tlsDirectory = directory.getFieldDirectory().resolve(TLS_DIRECTORY);
         ModelFiles.write(directory.getModelFile(), model);
-        Json.write(
-                directory.getFieldDirectory().resolve("station-gateways.json"),
-                SimulatedField.assignGateways(deployment, model));
+        writeStationGateways();
         issuer.writeTlsFiles(
                 tlsDirectory,
                 model.stations().stream()

@@ -31,13 +31,15 @@ public final class LocalCluster implements AutoCloseable {
     private final LocalClusterOptions options;
     private final DeploymentDirectory directory;
     private final PortAllocator ports;
+    private final DirectoryLock lock;
     private final SimulatedField field;
     private final Map<String, ChildProcess> processes = new LinkedHashMap<>();
     private final boolean usesOptimizingCompiler;
     private boolean isClosed;
 
-    private LocalCluster(LocalClusterOptions options, PortAllocator ports) {
+    private LocalCluster(LocalClusterOptions options, PortAllocator ports, DirectoryLock lock) {
         this.options = options;
+        this.lock = lock;
         this.ports = ports;
         directory = new DeploymentDirectory(options.directory);
         ModelDefinition model = ModelFiles.read(options.modelFile);
@@ -53,7 +55,10 @@ public final class LocalCluster implements AutoCloseable {
                 options.isManualField,
                 iec104Ports,
                 options.isFieldRecorded);
+        lock.acquireLock();
         Deployment deployment = LocalDeployment.openDeployment(directory, model, options, ports);
+        // A new directory exists only now, because bad input must create nothing.
+        lock.acquireLock();
         deleteClusterFile();
         field = new SimulatedField(directory, deployment, model);
         Map<String, Path> simulatorFiles = field.writeConfigurations(fieldSettings);
@@ -66,9 +71,13 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns once every replica is ready, all stations are fresh and {@code cluster.json} is written. */
     public static LocalCluster start(LocalClusterOptions options) {
         PortAllocator ports = new PortAllocator();
-        Runnable cleanup = ports::close;
+        DirectoryLock lock = new DirectoryLock(options.directory);
+        Runnable cleanup = () -> {
+            ports.close();
+            lock.close();
+        };
         try {
-            LocalCluster cluster = new LocalCluster(options, ports);
+            LocalCluster cluster = new LocalCluster(options, ports, lock);
             cleanup = cluster::close;
             Runtime.getRuntime().addShutdownHook(new Thread(cleanup, "cluster-shutdown"));
             cluster.getClusterFile().replicas().forEach(replica -> cluster.waitUntilReady(replica.id()));
@@ -159,6 +168,7 @@ public final class LocalCluster implements AutoCloseable {
             deleteClusterFile();
             processes.values().stream().map(ChildProcess::stop).toList().forEach(CompletableFuture::join);
             ports.close();
+            lock.close();
         }
     }
 }

@@ -55,10 +55,24 @@ final class LocalDeployment {
                 deployment.gateways().size());
         checkUnchanged(directory, "--leader-timeout-ms", options.leaderTimeoutMs, deployment.leaderTimeoutMs());
         checkUnchanged(directory, "--https", options.isHttps || deployment.https(), deployment.https());
-        deployment.replicas().forEach(host -> ports.reserveBlockOf(host.basePort()));
-        deployment.gateways().forEach(host -> ports.reserveBlockOf(host.basePort()));
-        ports.reserveBlockOf(simulator.basePort());
-        return deployment;
+        Deployment relocated = new Deployment(
+                deployment.format(),
+                deployment.replicas().stream()
+                        .map(host -> reserveHost(host, ports))
+                        .toList(),
+                deployment.gateways().stream()
+                        .map(host -> reserveHost(host, ports))
+                        .toList(),
+                reserveHost(simulator, ports),
+                deployment.https(),
+                deployment.leaderTimeoutMs());
+        new ClusterInitializer(directory, relocated, model).updateAddresses();
+        return relocated;
+    }
+
+    /** Returns {@code host}, with new ports if another program has taken one of its own. */
+    private static Host reserveHost(Host host, PortAllocator ports) {
+        return ports.tryReservePorts(host.basePort(), Host.PORT_COUNT) ? host : createHost(host.id(), ports);
     }
 
     private static void checkUnchanged(

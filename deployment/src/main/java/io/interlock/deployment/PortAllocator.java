@@ -6,7 +6,9 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -20,6 +22,7 @@ public final class PortAllocator implements AutoCloseable {
     private static final int MAX_ATTEMPTS = 5_000;
 
     private final List<ServerSocket> reservations = new ArrayList<>();
+    private final Set<Integer> allocatedBlocks = new HashSet<>();
     private int nextPort;
     private int blockEndPort;
 
@@ -39,24 +42,33 @@ public final class PortAllocator implements AutoCloseable {
         return nextPort - count;
     }
 
-    /** Keeps later allocations out of the block of {@code port}, which an earlier run allocated. */
-    void reserveBlockOf(int port) {
-        int firstPort = port - port % BLOCK_SIZE;
-        if (reservations.stream().noneMatch(socket -> socket.getLocalPort() == firstPort)) {
-            try {
+    /** Reserves {@code count} ports of an earlier run again, or returns false if one of them is in use. */
+    boolean tryReservePorts(int basePort, int count) {
+        int firstPort = basePort - basePort % BLOCK_SIZE;
+        if (allocatedBlocks.contains(firstPort)) {
+            return false;
+        }
+        try {
+            if (reservations.stream().noneMatch(socket -> socket.getLocalPort() == firstPort)) {
                 reservations.add(bindPort(firstPort));
-            } catch (IOException e) {
-                throw new InvalidInputException(
-                        "another program uses port " + firstPort + ", which belongs to this cluster", e);
             }
+            checkPortsFree(basePort, count);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static void checkPortsFree(int firstPort, int count) throws IOException {
+        for (int port = firstPort; port < firstPort + count; port++) {
+            bindPort(port).close();
         }
     }
 
     private void reserveFreeBlock(int firstPort) throws IOException {
         reservations.add(bindPort(firstPort));
-        for (int port = firstPort + 1; port < firstPort + BLOCK_SIZE; port++) {
-            bindPort(port).close();
-        }
+        checkPortsFree(firstPort + 1, BLOCK_SIZE - 1);
+        allocatedBlocks.add(firstPort);
         nextPort = firstPort + 1;
         blockEndPort = firstPort + BLOCK_SIZE;
     }

@@ -4,15 +4,20 @@ import static io.interlock.systemtests.harness.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.interlock.deployment.Deployment;
+import io.interlock.deployment.DeploymentDirectory;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.systemtests.harness.Cli;
 import io.interlock.systemtests.harness.RawHttp;
 import io.interlock.systemtests.harness.RawHttp.Response;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,8 +67,24 @@ class UpCommandTest {
         assertThat(conflict.status()).isEqualTo(409);
         assertThat(conflict.contentType()).startsWith("application/problem+json");
 
+        assertThat(Cli.runCommand("up", "--model", modelFile, "--directory", clusterDirectory)
+                        .output())
+                .contains("already running");
+
         stopCluster();
+        Deployment deployment = new DeploymentDirectory(clusterDirectory).readDeployment();
+        List<ServerSocket> otherPrograms = new ArrayList<>();
+        for (Deployment.Host host : List.of(
+                deployment.replicas().getFirst(),
+                deployment.replicas().getLast(),
+                deployment.gateways().getFirst(),
+                deployment.simulator())) {
+            otherPrograms.add(new ServerSocket(host.basePort(), 1, InetAddress.getLoopbackAddress()));
+        }
         startCluster();
+        for (ServerSocket socket : otherPrograms) {
+            socket.close();
+        }
         Response retry = postJson(2, "/v1/commands", command);
         assertThat(retry.getText("/decisionId")).isEqualTo(first.getText("/decisionId"));
         assertThat(retry.getText("/replayed")).isEqualTo("true");
