@@ -23,7 +23,8 @@ import java.util.Random;
  * earthed; TIE1 joins two islands and is open at both ends; TIE2 runs beside it and is open at one end.
  */
 public final class GridGenerator {
-    public static final int MAX_STATION_COUNT = 42_000;
+    /** Keeps the model file, at about 24 kB for each station, below its limit of 512 MiB. */
+    public static final int MAX_STATION_COUNT = 20_000;
 
     private static final String EXTERNAL_NETWORK = "Northgrid";
     private static final int EXTERNAL_INFEED_COUNT = 2;

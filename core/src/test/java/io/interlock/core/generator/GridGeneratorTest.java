@@ -83,7 +83,7 @@ class GridGeneratorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {-1, 0, 42_001})
+    @ValueSource(ints = {-1, 0, 20_001})
     void refusesStationCountOutOfRange(int stationCount) {
         assertThatThrownBy(() -> GridGenerator.generate(stationCount, 1))
                 .isInstanceOf(InvalidInputException.class)

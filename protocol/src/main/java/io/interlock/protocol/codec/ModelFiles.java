@@ -2,6 +2,7 @@ package io.interlock.protocol.codec;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -21,7 +22,12 @@ public final class ModelFiles {
         String text = root.propertyStream()
                 .map(field -> "\"" + field.getKey() + "\": " + formatField(field.getValue()))
                 .collect(Collectors.joining(",\n", "{\n", "\n}\n"));
-        FileAccess.writeAtomically(file, text.getBytes(StandardCharsets.UTF_8));
+        byte[] content = text.getBytes(StandardCharsets.UTF_8);
+        if (content.length > Json.MAX_FILE_BYTES) {
+            throw new InvalidInputException(
+                    "%s: the model has %d bytes; the limit is %d".formatted(file, content.length, Json.MAX_FILE_BYTES));
+        }
+        FileAccess.writeAtomically(file, content);
     }
 
     private static String formatField(JsonNode value) {

@@ -110,6 +110,16 @@ class RecordCodecTest {
                 .isEqualTo(model);
     }
 
+    @Test
+    void keepsTheLargestGeneratedModelWithinTheFileLimit(@TempDir Path directory) {
+        int stationCount = 1_000;
+        Path file = directory.resolve("model.json");
+        ModelFiles.write(file, GridGenerator.generate(stationCount, 1));
+        double longerIdFactor = 1.1;
+        assertThat(file.toFile().length() * longerIdFactor * GridGenerator.MAX_STATION_COUNT / stationCount)
+                .isLessThan(Json.MAX_FILE_BYTES);
+    }
+
     private static Step readStep(String text) {
         return Json.read(text.getBytes(UTF_8), Step.class);
     }
