@@ -22,7 +22,24 @@ A model update must delay no answer by 250 ms, and entries are encoded and decod
 
 Workers compile the model and a fingerprint of each point and section. Activation matches fingerprints: 19 ms (max 45) at 420
 stations, and 169 ms (max 387) at 4,200. The leader pays that twice, for its speculative and its committed state, so an
-activation at 4,200 stations does not fit in 250 ms.
+activation at 4,200 stations did not fit in 250 ms.
+
+The proposal now triggers more background work. The table has the CPU time of the state thread at 4,200 stations, in three fresh
+JVMs for each version, alternating with the old one on a loaded machine. The first activation matters most, because a real
+process sees few.
+
+| Version | First activation | Next three |
+| --- | --- | --- |
+| match fingerprints at activation | 184 to 239 ms | 46 to 107 ms |
+| a worker matches them and builds the new topology in its normal state | 72 to 93 ms | 11 to 35 ms |
+| it also runs the remaining loops once on a copy, for the JIT (chosen) | 25 to 32 ms | 10 to 23 ms |
+
+## Deadlines across a jump of log time
+
+A deadline is extrapolated from the last watermark, so each jump of 31 s first made it 31 s later at a silent station. Capping
+the extrapolation would make every opening at a long-silent station fail. A jump now counts as zero, which errs early. A gateway
+that kept its link restates the watermark in the new term, and that replaces the estimate even if it is older: after an outage
+longer than the jump, the old rule rejected it, and the deadline had already passed.
 
 ## Which epoch is the newer one
 

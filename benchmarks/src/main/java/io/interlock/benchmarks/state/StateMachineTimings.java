@@ -133,6 +133,7 @@ public final class StateMachineTimings {
         EncodedModel model = state.getEncodedModel();
         printSamples("activate a model", 10, () -> {
             Resource change = submitRequest("first", new Request.ProposeModel(null, model, "timing"));
+            state.createModelPreparation().run();
             return measureDurationNs(() -> approveChange(change));
         });
         printDurations("first commands after activation", 100, this::decideAndCancel);

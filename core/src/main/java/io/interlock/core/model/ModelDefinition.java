@@ -22,7 +22,7 @@ public record ModelDefinition(
     /** A connectivity node. */
     public record Node(String id, @Nullable String name, String station, double nominalKv) {}
 
-    /** A switching device. An earthing switch has no {@code node2}. Only the simulator uses {@code normalPosition}. */
+    /** A switching device. An earthing switch has no {@code node2}. No verdict depends on {@code normalPosition}. */
     public record Switch(
             String id,
             @Nullable String name,

@@ -2,23 +2,16 @@ package io.interlock.core.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Role;
-import io.interlock.core.api.Tag;
 import io.interlock.core.api.User;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.RuleMode;
 import io.interlock.core.rules.RuleModes;
-import io.interlock.core.state.table.CompiledModel;
-import io.interlock.core.state.table.NetworkTables;
-import io.interlock.core.state.table.StationStream;
-import io.interlock.core.state.table.TagTable;
-import io.interlock.core.state.table.TrackedPermit;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +122,7 @@ final class AdminDecider {
                     throw RejectedException.createInvalid(
                             "activateModel cannot be proposed without its model; upload the model instead");
                 }
-                validateModel(state.models.getCompiledModel(model));
+                new ModelUpdateValidator(state, state.models.getCompiledModel(model)).validateUpdate();
             }
         }
     }
@@ -152,39 +145,6 @@ final class AdminDecider {
         if (suspension.durationSeconds() < 1 || suspension.durationSeconds() > MAX_OUTAGE_SECONDS) {
             throw RejectedException.createInvalid(
                     "durationSeconds is " + suspension.durationSeconds() + "; expected 1 to " + MAX_OUTAGE_SECONDS);
-        }
-    }
-
-    private void validateModel(CompiledModel next) {
-        NetworkTables tables = context.getTables();
-        for (TrackedPermit tracked : tables.permits().getPermitsInField()) {
-            requireDevice(
-                    next,
-                    tracked.getPermit().device(),
-                    "the dispatched permit " + tracked.getPermit().id());
-        }
-        for (StationStream stream : tables.stations().getStreams()) {
-            stream.pendingDevices().forEach(device -> requireDevice(next, device, "a command pending at its station"));
-        }
-        for (Tag tag : tables.tags().getTags()) {
-            if (TagTable.findTarget(tag, next) == IdIndex.ABSENT) {
-                throw RejectedException.createConflict(
-                        "The model removes the equipment that has the " + tag.kind() + " tag " + tag.id());
-            }
-        }
-        try {
-            state.getRuleModes().validateScopes(next.getGrid());
-        } catch (InvalidInputException e) {
-            throw RejectedException.createConflict(
-                    "The model removes an element that has its own rule modes: " + e.getMessage());
-        }
-    }
-
-    private void requireDevice(CompiledModel next, String device, String cause) {
-        int point = state.getModel().getPoints().requireIndex(device);
-        if (context.getTables().grid().getCompiledModel().findEqualPoint(point, next) == IdIndex.ABSENT) {
-            throw RejectedException.createConflict(
-                    "The model removes device '" + device + "', or changes its kind or station, but it has " + cause);
         }
     }
 }

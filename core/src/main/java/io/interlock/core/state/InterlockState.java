@@ -111,6 +111,9 @@ public final class InterlockState {
         }
         version++;
         term = entry.term();
+        if (tables != null && entry.content() instanceof EntryContent.NewTerm newTerm && newTerm.hasJumped()) {
+            tables.stations().excludeJump(Math.max(0, entry.logTimeMs() - logTimeMs));
+        }
         logTimeMs = Math.max(logTimeMs, entry.logTimeMs());
         return new EntryApplier(this, new Transaction(version, logTimeMs, entry.wallTimeMs()))
                 .applyContent(entry.content());
@@ -213,6 +216,15 @@ public final class InterlockState {
         return proposals.getValues().stream()
                 .flatMap(proposal -> Stream.ofNullable(proposal.model()))
                 .toList();
+    }
+
+    /** Returns a task for any thread that does the slow part of activating each proposed model in advance. */
+    public Runnable createModelPreparation() {
+        NetworkTables tablesCopy = getTables().copy();
+        long copyLogTimeMs = logTimeMs;
+        List<EncodedModel> proposed = getProposedModels();
+        return () ->
+                proposed.forEach(model -> tablesCopy.prepareActivation(models.getCompiledModel(model), copyLogTimeMs));
     }
 
     public List<SensorOutage> getSensorOutages() {

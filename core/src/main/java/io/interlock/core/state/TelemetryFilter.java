@@ -1,5 +1,6 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.StationLink;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.table.StationStream;
@@ -135,10 +136,13 @@ final class TelemetryFilter {
             trimmer.addProblem(report, "its watermark is " + (watermark.logTimeMs() - logTimeMs) + " ms in the future");
             return null;
         }
-        return stream.watermark() == null
-                        || watermark.logTimeMs() > stream.watermark().logTimeMs()
-                ? watermark
-                : null;
+        Watermark applied = stream.watermark();
+        // After an outage that exceeds the jump, a gateway's measurement makes a silent station older, and is the only
+        // basis for a deadline that has not already passed.
+        boolean isRemeasured = applied != null
+                && applied.term() != watermark.term()
+                && stream.getAgeMs(logTimeMs) > StationLink.MAX_AGE_MS;
+        return applied == null || isRemeasured || watermark.logTimeMs() > applied.logTimeMs() ? watermark : null;
     }
 
     private List<String> selectByLink(Stream<String> candidates, boolean isLinked) {

@@ -21,9 +21,13 @@ import io.interlock.core.rules.RuleMode;
 import io.interlock.core.rules.RuleModes;
 import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.telemetry.StationReport.Watermark;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DispatchedPermitTest {
     private final TestInterlock interlock = StateFixtures.createInterlock();
@@ -153,5 +157,30 @@ class DispatchedPermitTest {
         pair.advanceTime(2_000);
         assertAccepted(pair.requestPermit("bob", "first", OPEN));
         assertThat(pair.getPermitState(closing)).isEqualTo(PermitState.IN_DOUBT);
+    }
+
+    @Test
+    void excludesJumpsOfLogTimeFromTheDeadlineAtASilentStation() {
+        interlock.advanceTime(5_000, "A");
+        long expectedDeadlineMs = interlock.getNowMs() + TestInterlock.STATION_CLOCK_OFFSET_MS + 2_000;
+        interlock.startTerm(31_000);
+        interlock.reloadFollower();
+        interlock.startTerm(31_000);
+        assertAccepted(interlock.requestAndDispatch("feeder", OPEN));
+        assertThat(interlock.getFieldCommands().getFirst().deadlineStationClockMs())
+                .isEqualTo(expectedDeadlineMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {5_000, 600_000})
+    void takesTheDurationOfAJumpFromAGatewayThatKeptItsLink(long outageMs) {
+        long stationClockMs = interlock.createWatermark(0).stationClockMs();
+        interlock.startTerm(31_000);
+        Watermark watermark =
+                new Watermark(interlock.getState().getTerm(), interlock.getNowMs() - outageMs, stationClockMs);
+        interlock.sendReports("g1", new StationReport("A", 1, 0, 0, null, List.of(), List.of(), watermark));
+        assertAccepted(interlock.requestAndDispatch("feeder", OPEN));
+        assertThat(interlock.getFieldCommands().getFirst().deadlineStationClockMs())
+                .isEqualTo(stationClockMs + outageMs + 2_000);
     }
 }

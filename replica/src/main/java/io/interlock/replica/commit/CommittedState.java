@@ -2,7 +2,6 @@ package io.interlock.replica.commit;
 
 import io.interlock.archive.ArchiveEntry;
 import io.interlock.archive.History;
-import io.interlock.core.api.EncodedModel;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
@@ -85,9 +84,8 @@ public final class CommittedState {
         }
         archiveWriter.enqueueEntry(History.Item.ofEntry(version, encoded.bytes()), archiveEntry);
         unwrittenRecords.removeRecords(archiveWriter.getWrittenVersion());
-        EncodedModel model = effects.proposedModel();
-        if (model != null) {
-            environment.backgroundExecutor().execute(() -> models.prepareModel(model));
+        if (effects.proposedModel() != null) {
+            environment.backgroundExecutor().execute(state.createModelPreparation());
         }
         publishHandles();
         listeners.forEach(listener -> listener.onCommit(version, effects));

@@ -31,7 +31,7 @@ public record ReplicaSnapshot(long archivedVersion, byte[] state) {
 
     public InterlockState restoreState(ModelCache models) {
         InterlockState restored = InterlockState.fromSnapshot(BinaryCodec.decode(state, StateSnapshot.class), models);
-        restored.getProposedModels().forEach(models::prepareModel);
+        restored.createModelPreparation().run();
         return restored;
     }
 }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A model with a 64-bit fingerprint of each point and section. The fingerprints are computed off the state thread, so
@@ -22,6 +23,8 @@ public final class CompiledModel {
     private final Fingerprints points;
     private final Fingerprints sections;
     private final Map<String, ModelDefinition.Branch> lines = new HashMap<>();
+
+    private volatile @Nullable ModelMigration migration;
 
     public CompiledModel(EncodedModel encoded, GridModel grid) {
         this.encoded = encoded;
@@ -60,6 +63,16 @@ public final class CompiledModel {
     /** Returns the section of {@code other} with the nodes and equipment of {@code section}, or {@link IdIndex#ABSENT}. */
     public int findEqualSection(int section, CompiledModel other) {
         return other.sections.indices.get(sections.values[section]);
+    }
+
+    /** Computes what replacing {@code previous} needs, unless it is cached. Thread-safe. */
+    void prepareMigration(CompiledModel previous) {
+        migration = getMigration(previous);
+    }
+
+    ModelMigration getMigration(CompiledModel previous) {
+        ModelMigration cached = migration;
+        return cached != null && cached.startsFrom(previous) ? cached : new ModelMigration(previous, this);
     }
 
     private static long hashPoint(GridModel grid, int point) {

@@ -83,17 +83,25 @@ public record NetworkTables(
 
     /** Returns the tables for {@code model}, which must contain each tag's target and each dispatched device. */
     public NetworkTables activateModel(CompiledModel model, Transaction transaction) {
-        VersionedTopology next = grid.migrateVersions(model, transaction.getVersion());
+        ModelMigration migration = model.getMigration(grid.getCompiledModel());
+        VersionedTopology next = grid.migrateVersions(model, migration, transaction.getVersion());
         List<SensorOutage> remainingOutages = outages.getValues().stream()
                 .filter(outage ->
                         grid.getCompiledModel().findEqualPoint(getPoint(outage.sensor()), model) != IdIndex.ABSENT)
                 .toList();
         return assembleTables(
                 next,
-                stations.migrateTable(next, transaction.getLogTimeMs()),
+                stations.migrateTable(next, migration, transaction.getLogTimeMs()),
                 permits.migrateTable(next, transaction),
                 tags.getTags(),
                 remainingOutages);
+    }
+
+    /** Caches the migration to {@code model}, and runs its long loops once, so that the JIT compiles them. */
+    public void prepareActivation(CompiledModel model, long logTimeMs) {
+        model.prepareMigration(grid.getCompiledModel());
+        ModelMigration migration = model.getMigration(grid.getCompiledModel());
+        StationTable unused = stations.migrateTable(grid.migrateVersions(model, migration, 0), migration, logTimeMs);
     }
 
     public void applyTelemetry(EntryContent.Telemetry telemetry, Transaction transaction) {

@@ -67,6 +67,10 @@ public record StationStream(
         return new StationStream(newCoverage, epoch, sequence, lastDataMs, watermark, gateways, pendingDevices);
     }
 
+    StationStream withWatermark(Watermark newWatermark) {
+        return new StationStream(coverage, epoch, sequence, lastDataMs, newWatermark, gateways, pendingDevices);
+    }
+
     StationStream withLink(String gateway, boolean isUp) {
         Set<String> linked = new TreeSet<>(gateways);
         if (isUp) {

@@ -4,6 +4,7 @@ import io.interlock.core.api.StationLink;
 import io.interlock.core.api.StationLink.Status;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.telemetry.StationReport.Watermark;
 import io.interlock.core.topology.Reading;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,7 +66,7 @@ public final class StationTable {
     }
 
     /** Returns this table for another model. New points are unknown until their station's next snapshot. */
-    StationTable migrateTable(VersionedTopology next, long logTimeMs) {
+    StationTable migrateTable(VersionedTopology next, ModelMigration migration, long logTimeMs) {
         GridModel nextModel = next.getModel();
         List<StationStream> nextStreams = new ArrayList<>();
         byte[] nextCodes = new byte[nextModel.getPoints().size()];
@@ -74,7 +75,7 @@ public final class StationTable {
                     model.getStations().findIndex(nextModel.getStations().getId(station));
             StationStream stream = previousStation == IdIndex.ABSENT ? StationStream.INITIAL : streams[previousStation];
             for (int point : nextModel.getStationPoints(station)) {
-                int previousPoint = next.getCompiledModel().findEqualPoint(point, grid.getCompiledModel());
+                int previousPoint = migration.getPreviousPoint(point);
                 if (previousPoint != IdIndex.ABSENT) {
                     nextCodes[point] = reportedCodes[previousPoint];
                 } else if (stream.coverage() == StationStream.Coverage.COMPLETE) {
@@ -156,6 +157,20 @@ public final class StationTable {
                 if (statuses[station] != streams[station].getStatus(transaction.getLogTimeMs())) {
                     setStream(station, streams[station], transaction);
                 }
+            }
+        }
+    }
+
+    /**
+     * Keeps a jump of log time out of the command deadlines that are extrapolated from watermarks. The jump may have
+     * taken no real time, so each station's clock sample moves back by {@code jumpMs}.
+     */
+    public void excludeJump(long jumpMs) {
+        for (int station = 0; station < streams.length; station++) {
+            Watermark watermark = streams[station].watermark();
+            if (watermark != null) {
+                streams[station] = streams[station].withWatermark(
+                        new Watermark(watermark.term(), watermark.logTimeMs(), watermark.stationClockMs() - jumpMs));
             }
         }
     }

@@ -29,14 +29,14 @@ public final class VersionedTopology {
         return new VersionedTopology(compiled, topology.copy(), sectionVersions.clone());
     }
 
-    /** Returns an empty topology of {@code next} in which only new and changed sections have {@code version}. */
-    VersionedTopology migrateVersions(CompiledModel next, long version) {
+    /** Returns a topology of {@code next}, with readings yet to be set, in which only new and changed sections have {@code version}. */
+    VersionedTopology migrateVersions(CompiledModel next, ModelMigration migration, long version) {
         long[] versions = new long[next.getGrid().getSectionCount()];
         for (int section = 0; section < versions.length; section++) {
-            int previous = next.findEqualSection(section, compiled);
+            int previous = migration.getPreviousSection(section);
             versions[section] = previous == IdIndex.ABSENT ? version : sectionVersions[previous];
         }
-        return new VersionedTopology(next, versions);
+        return new VersionedTopology(next, migration.createTopology(), versions);
     }
 
     public CompiledModel getCompiledModel() {
