@@ -49,7 +49,8 @@ final class SupplyRules {
     }
 
     Condition createViolation(ReasonCode rule) {
-        if (whatIf.getState().getReading(opening.device()) != Reading.CLOSED) {
+        if (whatIf.getState().getReading(opening.device()) != Reading.CLOSED
+                || whatIf.areCertainlyConnected(View.CONDUCTING, opening.node1(), opening.node2())) {
             return Condition.of(false);
         }
         return rule == ReasonCode.NETWORK_SPLIT ? splitsNetwork() : opening.matchEitherSide(this::interruptsLoad);
@@ -103,7 +104,6 @@ final class SupplyRules {
         int node1 = opening.node1();
         int node2 = opening.node2();
         return allOf(
-                not(possible.connects(node1, node2)),
                 staysEnergized(node1, node2),
                 staysEnergized(node2, node1),
                 not(possible.withView(View.SYNCHRONOUS).connects(node1, node2)));

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>This is DPLL over the facts with reachability as the theory, without clause learning.
  */
 final class CaseAnalysis {
+    /** The cost of deriving and testing a case, relative to one step of a path search. */
+    private static final int STEPS_PER_CASE = 50;
+
     private final FactTable table = new FactTable();
     private final Set<List<Fact>> searchedCases = new HashSet<>();
     private final List<Fact> neededFacts = new ArrayList<>();
@@ -47,6 +50,7 @@ final class CaseAnalysis {
             witness = witness == null ? Witness.UNPROVEN : witness;
             return;
         }
+        pathSearch.countSteps(STEPS_PER_CASE);
         neededFacts.clear();
         Formula result = evaluateFormula(formula, current);
         if (result instanceof Fact fact) {

@@ -26,6 +26,9 @@ import java.util.TreeSet;
  * devices are open, so that atoms from before and after a movement share their facts.
  */
 final class FactTable {
+    /** The cost of translating an atom, relative to one step of a path search. */
+    private static final int STEPS_PER_ATOM = 10;
+
     private final List<Frame> frames = new ArrayList<>();
     private final IntList terminalNodes = new IntArrayList();
     private final Map<Query, Integer> bounds = new HashMap<>();
@@ -74,6 +77,7 @@ final class FactTable {
     }
 
     private Formula translateAtom(Reachability atom, boolean negated) {
+        atom.frame().graph().getWhatIf().getPathSearch().countSteps(STEPS_PER_ATOM);
         TreeSet<Integer> forcedDevices = new TreeSet<>();
         Overlay base = atom.frame().overlay();
         for (; base instanceof Overlay.Forced forced; base = forced.base()) {
