@@ -21,13 +21,11 @@ public final class ChildProcess {
     private final Path logFile;
     private volatile Process process;
 
-    ChildProcess(
-            String command, Path configurationFile, Path logFile, String classPath, boolean usesOptimizingCompiler) {
+    ChildProcess(String command, Path configurationFile, Path logFile, String classPath, List<String> jvmOptions) {
         this.logFile = logFile;
         builder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "@" + JvmOptions.locate(configurationFile),
-                        "-XX:TieredStopAtLevel=" + (usesOptimizingCompiler ? 4 : 1),
                         "--enable-native-access=ALL-UNNAMED",
                         "-D" + SUPERVISED_PROPERTY + "=true",
                         MAIN_CLASS,
@@ -36,6 +34,7 @@ public final class ChildProcess {
                         configurationFile.toString())
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+        builder.command().addAll(1, jvmOptions);
         builder.environment().put("CLASSPATH", classPath);
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
         process = launchProcess();

@@ -10,17 +10,18 @@ import java.nio.file.Path;
  * alternatives are compared in journal/jvm-options.md.
  */
 final class JvmOptions {
-    /** ZGC, because a collector pause must stay far below the leader timeout. Java 21 needs the generational flag. */
-    private static final String LOW_PAUSE_OPTIONS =
-            Runtime.version().feature() < 23 ? "-XX:+UseZGC\n-XX:+ZGenerational\n" : "-XX:+UseZGC\n";
-
-    /** G1 needs less memory and CPU time, and a pause of a gateway or a station delays no answer. */
-    private static final String LOW_FOOTPRINT_OPTIONS = """
+    /**
+     * Pauses stay short because the young generation is small and its survivors, mostly log entries, are copied only
+     * twice. Huge pages save CPU time, and let the kernel close the sockets of a killed leader sooner.
+     */
+    private static final String COLLECTOR_OPTIONS = """
             -XX:+UseG1GC
             -XX:ParallelGCThreads=4
             -XX:MaxTenuringThreshold=1
+            -XX:MaxGCPauseMillis=10
+            -XX:GCTimeRatio=4
+            -XX:+ExplicitGCInvokesConcurrent
             -XX:+UseTransparentHugePages
-            -Xlog:pagesize=off
             """;
 
     /** With the default thresholds, a storm runs in profiling code for its first minutes. */
@@ -33,6 +34,7 @@ final class JvmOptions {
             -XX:Tier4CompileThreshold=3000
             """;
 
+    private static final int MAX_YOUNG_GENERATION_MB = 256;
     private static final int MAX_SMALL_PROCESS_STATIONS = 10;
 
     private JvmOptions() {}
@@ -43,19 +45,20 @@ final class JvmOptions {
     }
 
     static void writeForReplica(Path configurationFile, ModelDefinition model) {
+        int heapMb = computeTargetHeapMb(model);
         writeOptions(
                 configurationFile,
-                LOW_PAUSE_OPTIONS
+                COLLECTOR_OPTIONS
                         + EARLY_COMPILATION_OPTIONS
-                        + "-XX:SoftMaxHeapSize=%dm\n-Xmx%dm\n"
-                                .formatted(computeTargetHeapMb(model), computeMaxHeapMb(model)));
+                        + formatHeapOptions(heapMb / 3, heapMb)
+                        + "-Xms%dm\n-XX:+AlwaysPreTouch\n".formatted(heapMb));
     }
 
     static void writeForService(Path configurationFile, ModelDefinition model) {
+        int heapMb = computeTargetHeapMb(model);
         writeOptions(
                 configurationFile,
-                LOW_FOOTPRINT_OPTIONS
-                        + "-Xmn%dm\n-Xmx%dm\n".formatted(computeTargetHeapMb(model) / 6, computeMaxHeapMb(model)));
+                COLLECTOR_OPTIONS + formatHeapOptions(heapMb / 6, heapMb) + "-Xms%dm\n".formatted(heapMb / 2));
     }
 
     static void writeForStations(Path configurationFile, int stationCount) {
@@ -63,15 +66,16 @@ final class JvmOptions {
                 configurationFile,
                 stationCount <= MAX_SMALL_PROCESS_STATIONS
                         ? "-Xms8m\n-Xmx64m\n-XX:+UseSerialGC\n-XX:TieredStopAtLevel=1\n-XX:ActiveProcessorCount=1\n"
-                        : LOW_FOOTPRINT_OPTIONS + "-Xmn128m\n-Xmx2g\n");
+                        : COLLECTOR_OPTIONS + "-Xmn128m\n-Xms384m\n-Xmx2g\n");
     }
 
     private static int computeTargetHeapMb(ModelDefinition model) {
         return 256 + model.switches().size() / 200;
     }
 
-    private static int computeMaxHeapMb(ModelDefinition model) {
-        return Math.max(2048, 2 * computeTargetHeapMb(model));
+    private static String formatHeapOptions(int youngGenerationMb, int targetHeapMb) {
+        return "-Xmn%dm\n-Xmx%dm\n"
+                .formatted(Math.min(youngGenerationMb, MAX_YOUNG_GENERATION_MB), Math.max(2048, 2 * targetHeapMb));
     }
 
     private static void writeOptions(Path configurationFile, String options) {

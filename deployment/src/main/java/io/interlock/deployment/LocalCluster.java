@@ -7,6 +7,7 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
+import io.interlock.replica.warmup.ReplicaWarmUp;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -27,6 +28,8 @@ public final class LocalCluster implements AutoCloseable {
     private static final int MIN_CORES_FOR_OPTIMIZATION = 5;
 
     private static final int MIN_SWITCHES_FOR_OPTIMIZATION = 2_000;
+    private static final List<String> FAST_START_OPTIONS =
+            List.of("-XX:TieredStopAtLevel=1", "-D" + ReplicaWarmUp.DURATION_PROPERTY + "=0");
 
     private final LocalClusterOptions options;
     private final DeploymentDirectory directory;
@@ -34,7 +37,7 @@ public final class LocalCluster implements AutoCloseable {
     private final DirectoryLock lock;
     private final SimulatedField field;
     private final Map<String, ChildProcess> processes = new LinkedHashMap<>();
-    private final boolean usesOptimizingCompiler;
+    private final List<String> jvmOptions;
     private boolean isClosed;
 
     private LocalCluster(LocalClusterOptions options, PortAllocator ports, DirectoryLock lock) {
@@ -43,8 +46,9 @@ public final class LocalCluster implements AutoCloseable {
         this.ports = ports;
         directory = new DeploymentDirectory(options.directory);
         ModelDefinition model = ModelFiles.read(options.modelFile);
-        usesOptimizingCompiler = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_OPTIMIZATION
+        boolean usesOptimizingCompiler = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_OPTIMIZATION
                 && model.switches().size() >= MIN_SWITCHES_FOR_OPTIMIZATION;
+        jvmOptions = usesOptimizingCompiler ? List.of() : FAST_START_OPTIONS;
         List<Integer> iec104Ports = Stream.generate(() -> ports.allocatePorts(1))
                 .limit(Math.clamp(
                         options.iec104StationCount, 0, model.stations().size()))
@@ -97,7 +101,7 @@ public final class LocalCluster implements AutoCloseable {
                         configurationFile,
                         options.directory.resolve("logs").resolve(name + ".log"),
                         options.classPath,
-                        usesOptimizingCompiler));
+                        jvmOptions));
     }
 
     /** Waits until replica {@code replicaId} is ready and sees all stations fresh. Fails if a process exits meanwhile. */

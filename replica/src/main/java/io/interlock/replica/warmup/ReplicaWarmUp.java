@@ -50,13 +50,16 @@ import org.slf4j.MDC;
  * start, because it may become the leader at the worst moment. Nothing is shared with the real replica but its code.
  */
 public final class ReplicaWarmUp {
+    /** The system property with the time limit. At 0, the warm-up only loads the classes. */
+    public static final String DURATION_PROPERTY = "interlock.warmUpMs";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaWarmUp.class);
     private static final String NAME = "warm-up";
     private static final int STATION_COUNT = 6;
     private static final int COMMANDS_PER_ROUND = 20;
-    private static final int MIN_ROUND_COUNT = 15;
+    private static final int MIN_ROUND_COUNT = 2;
     private static final int MAX_ROUND_COUNT = 150;
-    private static final long MAX_DURATION_NS = SECONDS.toNanos(3);
+    private static final long MAX_DURATION_NS = MILLISECONDS.toNanos(Long.getLong(DURATION_PROPERTY, 3_000));
 
     private ReplicaWarmUp() {}
 
@@ -65,10 +68,11 @@ public final class ReplicaWarmUp {
         ModelDefinition model = GridGenerator.generate(STATION_COUNT, 1);
         Map<Outcome, Integer> countByOutcome = new ConcurrentHashMap<>();
         try (NettyEventLoop loop = new NettyEventLoop(NAME)) {
-            long startNs = loop.getMonotonicTimeNs();
+
             // The logging configuration drops the messages of this phase.
             loop.execute(() -> MDC.put("phase", NAME));
             List<ReplicaService> services = startReplicas(loop, model);
+            long startNs = loop.getMonotonicTimeNs();
             RandomGenerator random = new SplittableRandom(1);
             for (int round = 0;
                     round < MIN_ROUND_COUNT
