@@ -20,7 +20,7 @@ public record ReplicationSettings(
         Map<String, String> seedAddresses,
         int leaderTimeoutMs,
         int snapshotIntervalEntries) {
-    public static final int DEFAULT_LEADER_TIMEOUT_MS = 100;
+    public static final int DEFAULT_LEADER_TIMEOUT_MS = 50;
     public static final int DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 50_000;
 
     public ReplicationSettings {

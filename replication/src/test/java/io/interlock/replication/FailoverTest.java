@@ -1,5 +1,7 @@
 package io.interlock.replication;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.replication.raft.RaftCore;
@@ -17,11 +19,11 @@ class FailoverTest {
 
     enum LeaderFault {
         KILL(25, (cluster, leader) -> leader.process.kill()),
-        POWER_OFF(135, (cluster, leader) -> leader.process.powerOff()),
-        PAUSE(135, (cluster, leader) -> leader.process.pause()),
-        ISOLATE(135, (cluster, leader) -> cluster.isolateReplica(leader.id)),
+        POWER_OFF(85, (cluster, leader) -> leader.process.powerOff()),
+        PAUSE(85, (cluster, leader) -> leader.process.pause()),
+        ISOLATE(85, (cluster, leader) -> cluster.isolateReplica(leader.id)),
         BLOCK_OUTGOING(
-                135, (cluster, leader) -> cluster.replicas.keySet().forEach(id -> cluster.world.block(leader.id, id))),
+                85, (cluster, leader) -> cluster.replicas.keySet().forEach(id -> cluster.world.block(leader.id, id))),
         BLOCK_INCOMING(
                 185, (cluster, leader) -> cluster.replicas.keySet().forEach(id -> cluster.world.block(id, leader.id)));
 
@@ -68,7 +70,7 @@ class FailoverTest {
 
             assertThat(cluster.waitUntil(() -> cluster.history.getLeaderCount() > leaderCount))
                     .as("gap of seed %d", seed)
-                    .isLessThanOrEqualTo(220);
+                    .isLessThanOrEqualTo(170);
         }
     }
 
@@ -189,7 +191,42 @@ class FailoverTest {
     }
 
     @Test
-    void discardsAnAppendOfAnotherTerm() {
+void answersAReadThatArrivesBeforeTheFirstCommitOfTheLeader() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+    cluster.runForMs(100);
+    cluster.replicas.keySet().forEach(id -> cluster.getDisk(id).setMaxLatencyNs(10_000_000));
+    long term = cluster.getLeader().leaderTerm;
+    cluster.getLeader().process.kill();
+
+    List<CompletableFuture<Void>> barriers = new ArrayList<>();
+    for (SimulatedReplica replica : cluster.listLiveReplicas()) {
+        cluster.waitUntil(() -> replica.log.getStatus().term() > term && replica.log.getStatus().leaderId() != null);
+        barriers.add(replica.log.awaitReadBarrier());
+    }
+
+    assertThat(cluster.findLeader()).as("a leader that has committed").isEmpty();
+    barriers.forEach(cluster::awaitSuccess);
+}
+
+@Test
+void handsOverWhileTheElectedReplicaInstallsASnapshot() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+    SimulatedReplica installer = cluster.listFollowers().getFirst();
+    cluster.installDurationNs = 60_000_000_000L;
+    cluster.isolateReplica(installer.id);
+    cluster.runForMs(5_000);
+    cluster.world.heal();
+    cluster.waitUntil(() -> installer.log.getStatus().detail().equals("installing a snapshot"));
+    cluster.loadBatchSize = 0;
+    cluster.runForMs(200);
+
+    cluster.getLeader().process.kill();
+
+    assertThat(cluster.waitUntil(() -> cluster.findLeader().isPresent())).isLessThan(50);
+}
+
+@Test
+void discardsAnAppendOfAnotherTerm() {
         SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
         cluster.loadBatchSize = 0;
         cluster.runForMs(100);

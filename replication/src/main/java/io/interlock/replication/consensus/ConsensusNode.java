@@ -284,7 +284,7 @@ final class ConsensusNode implements PeerListener {
         elections.onTick();
         readIndexes.onTick();
         if (leadership != null) {
-            leadership.onTick(snapshots);
+            leadership.onTick(snapshots, application.isInstalling());
         }
         status = statusReporter.createStatus(leadership);
         if (++tickCount % Ticks.HEARTBEAT_INTERVAL == 0) {
@@ -326,7 +326,8 @@ final class ConsensusNode implements PeerListener {
     private void flush() {
         isFlushScheduled = false;
         if (leadership != null) {
-            leadership.flush();
+            readIndexes.answerDeferredRequests();
+leadership.flush();
         }
         durableLog.startWrite();
         List<CommittedEntry> entries = raft.drainCommittedEntries();

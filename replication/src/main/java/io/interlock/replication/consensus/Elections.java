@@ -125,7 +125,7 @@ final class Elections {
             return;
         }
         RequestVote request = raft.startVote(VoteKind.PRE_VOTE);
-        if (!request.equals(campaign) || leaderlessTicks % Ticks.LEADER_TIMEOUT == 0) {
+        if (!request.equals(campaign) || leaderlessTicks % Ticks.ELECTION_TIMEOUT == 0) {
             grantingVoters.clear();
         }
         campaign = request;
@@ -141,7 +141,7 @@ final class Elections {
 
     /** Priority ends after one timeout, because this replica may be unable to win where {@code candidate} can. */
     private boolean hasPriorityOver(Peer candidate, RequestVote request) {
-        if (campaign == null || campaign.term() != request.term() || leaderlessTicks >= Ticks.LEADER_TIMEOUT) {
+        if (campaign == null || campaign.term() != request.term() || leaderlessTicks >= Ticks.ELECTION_TIMEOUT) {
             return false;
         }
         if (raft.isCandidate()) {
@@ -185,7 +185,7 @@ final class Elections {
 
     /** Gives an election time to finish. The time doubles with each failed one, which adapts to slow disks. */
     private void startBackoff(VoteKind kind) {
-        int maxTicks = Ticks.LEADER_TIMEOUT << backoffExponent;
+        int maxTicks = Ticks.ELECTION_TIMEOUT << backoffExponent;
         backoffTicks = random.nextInt(maxTicks / 2, maxTicks + 1);
         if (kind != VoteKind.PRE_VOTE) {
             backoffExponent = Math.min(MAX_BACKOFF_EXPONENT, backoffExponent + 1);

@@ -25,7 +25,7 @@ final class Leadership {
     private static final long MAX_BACKLOG_BYTES = 2L * ReplicatedLog.MAX_PAYLOAD_BYTES;
 
     /** The excess of ticks on which the leader's disk was behind the commit index, at which it hands over. */
-    private static final int SLOW_DISK_TICKS = 100;
+    private static final int SLOW_DISK_TICKS = 200;
 
     private record Transfer(Peer target, long deadlineTick, CompletableFuture<Void> result) {}
 
@@ -91,12 +91,12 @@ final class Leadership {
         isElectionRequested = false;
     }
 
-    void onTick(SnapshotTransfers snapshots) {
+    void onTick(SnapshotTransfers snapshots, boolean isInstallingSnapshot) {
         tickCount++;
         shipper.onTick(snapshots);
         if (transfer == null) {
             membershipChanges.onTick();
-            handOverIfUnfit();
+            handOverIfUnfit(isInstallingSnapshot);
         } else if (tickCount >= transfer.deadlineTick()) {
             transfer.result()
                     .completeExceptionally(new ReplicationException(
@@ -108,8 +108,8 @@ final class Leadership {
         boolean hasQuorum = quorums.isQuorum(peer -> peer.isResponsive()
                 && peer.getState().hasLeader()
                 && peer.getState().term() == term);
-        ticksWithoutQuorum = hasQuorum || tickCount <= Ticks.LEADER_TIMEOUT ? 0 : ticksWithoutQuorum + 1;
-        if (ticksWithoutQuorum >= Ticks.QUORUM_TIMEOUT - Ticks.LEADER_TIMEOUT) {
+        ticksWithoutQuorum = hasQuorum || tickCount <= Ticks.ELECTION_TIMEOUT ? 0 : ticksWithoutQuorum + 1;
+        if (ticksWithoutQuorum >= Ticks.QUORUM_TIMEOUT - Ticks.ELECTION_TIMEOUT) {
             stepDown("no quorum follows it");
         }
     }
@@ -135,24 +135,24 @@ final class Leadership {
     }
 
     /** The disk is compared with those of the followers, so leadership stays in place when all disks are slow. */
-    private void handOverIfUnfit() {
+    private void handOverIfUnfit(boolean isInstallingSnapshot) {
         boolean isDiskBehind = shipper.getAcceptedIndex(raft.getSelf()) < previousTickCommitIndex;
         previousTickCommitIndex = raft.getCommitIndex();
         slowDiskTicks = Math.clamp(slowDiskTicks + (isDiskBehind ? 1 : -1), 0, SLOW_DISK_TICKS);
-        boolean isRegistered = raft.getLog()
-                .getCluster()
-                .addresses()
-                .containsKey(raft.getSelf().replicaId());
-        if ((slowDiskTicks == SLOW_DISK_TICKS || (!isRegistered && raft.canChangeMembership()))
-                && findSuccessor() != null) {
-            LOGGER.warn(
-                    "{} transfers leadership: {}",
-                    raft.getSelf(),
-                    isRegistered ? "its disk is slow" : "it was removed");
-            slowDiskTicks = 0;
-            startTransfer(new CompletableFuture<>());
-        }
-    }
+String reason = findHandOverReason(isInstallingSnapshot);
+if (reason != null && findSuccessor() != null) {
+LOGGER.warn("{} transfers leadership: {}", raft.getSelf(), reason);
+slowDiskTicks = 0;
+startTransfer(new CompletableFuture<>());
+}
+}
+
+private @Nullable String findHandOverReason(boolean isInstallingSnapshot) {
+if (isInstallingSnapshot) { return "it cannot serve until it has installed a snapshot"; }
+if (slowDiskTicks == SLOW_DISK_TICKS) { return "its disk is slow"; }
+boolean isRegistered = raft.getLog().getCluster().addresses().containsKey(raft.getSelf().replicaId());
+return !isRegistered && raft.canChangeMembership() ? "it was removed" : null;
+}
 
     private @Nullable Peer findSuccessor() {
         return quorums.listConnectedVoters().stream()

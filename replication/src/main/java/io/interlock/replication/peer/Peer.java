@@ -57,9 +57,9 @@ public final class Peer {
         return state;
     }
 
-    /** Returns whether a heartbeat arrived within the leader timeout. */
+    /** Returns whether a heartbeat arrived within the election timeout. */
     public boolean isResponsive() {
-        return silentTicks < Ticks.LEADER_TIMEOUT;
+        return silentTicks < Ticks.ELECTION_TIMEOUT;
     }
 
     public boolean isOpen() {

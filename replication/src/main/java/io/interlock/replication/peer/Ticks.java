@@ -12,19 +12,22 @@ public final class Ticks {
 
     public static final int HEARTBEAT_INTERVAL = 2;
 
-    /** How long a leader continues without hearing from a quorum. */
-    public static final int QUORUM_TIMEOUT = 15;
+/** How long a first election may take. It includes round trips and syncs, which a stream of heartbeats does not. */
+public static final int ELECTION_TIMEOUT = 20;
 
-    public static final int TRANSFER_TIMEOUT = 15;
-    public static final int READ_TIMEOUT = 50;
-    public static final int RECONNECT_INTERVAL = 10;
-    public static final int IDLE_CONNECTION_TIMEOUT = 150;
+    /** How long a leader continues without hearing from a quorum. */
+    public static final int QUORUM_TIMEOUT = 30;
+
+    public static final int TRANSFER_TIMEOUT = 30;
+    public static final int READ_TIMEOUT = 100;
+    public static final int RECONNECT_INTERVAL = 20;
+    public static final int IDLE_CONNECTION_TIMEOUT = 300;
 
     /** How long a follower has to store a snapshot that was sent completely, before it is sent again. */
-    public static final int SNAPSHOT_RETRY_INTERVAL = 200;
+    public static final int SNAPSHOT_RETRY_INTERVAL = 400;
 
     /** How long a write of the log may take before the replica stops. */
-    public static final int SYNC_TIMEOUT = 6_000;
+    public static final int SYNC_TIMEOUT = 12_000;
 
     private Ticks() {}
 
