@@ -1,5 +1,6 @@
 package io.interlock.server.http.routes;
 
+import java.util.Objects;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
@@ -80,7 +81,7 @@ final class ModelRoutes {
         String justification = exchange.getParameter("justification");
         return supplyAsync(() -> validateAndEncode(exchange.body()), context.workers())
                 .thenCompose(model -> context.submitRequest(
-                        exchange, new Request.ProposeModel(exchange.findParameter("requestId"), model, justification)));
+                        exchange, new Request.ProposeModel(Objects.requireNonNullElseGet(exchange.findParameter("requestId"), RouteContext::generateRequestId), model, justification)));
     }
 
     /** Synchronized, so that only one upload at a time is expanded in memory. */

@@ -66,7 +66,12 @@ public record Exchange(
 
     /** Binds the JSON body, with the path and query parameters as further fields, to {@code type}. */
     public <T> T bindBody(Class<T> type) {
-        if (parameters.isEmpty() && body.length() > 0) {
+return bindBody(type, Map.of());
+}
+
+/** As {@link #bindBody(Class)}, and sets {@code extraFields}. */
+public <T> T bindBody(Class<T> type, Map<String, String> extraFields) {
+if (parameters.isEmpty() && extraFields.isEmpty() && body.length() > 0) {
             return Json.read(body.getBytes(), type);
         }
         ObjectNode fields =
@@ -77,6 +82,7 @@ public record Exchange(
             }
             fields.put(name, value);
         });
-        return Json.read(Json.write(fields), type);
+        extraFields.forEach(fields::put);
+return Json.read(Json.write(fields), type);
     }
 }
