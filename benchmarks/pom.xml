@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-cli</artifactId>
+      <artifactId>interlock-fault-harness</artifactId>
       <version>${project.version}</version>
     </dependency>
     <!-- JMH is under the GPL, so it and the classes that use it stay in test scope. -->

@@ -1,11 +1,11 @@
 package io.interlock.replication;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.replication.raft.RaftCore;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -191,42 +191,43 @@ class FailoverTest {
     }
 
     @Test
-void answersAReadThatArrivesBeforeTheFirstCommitOfTheLeader() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
-    cluster.runForMs(100);
-    cluster.replicas.keySet().forEach(id -> cluster.getDisk(id).setMaxLatencyNs(10_000_000));
-    long term = cluster.getLeader().leaderTerm;
-    cluster.getLeader().process.kill();
+    void answersAReadThatArrivesBeforeTheFirstCommitOfTheLeader() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        cluster.runForMs(100);
+        cluster.replicas.keySet().forEach(id -> cluster.getDisk(id).setMaxLatencyNs(10_000_000));
+        long term = cluster.getLeader().leaderTerm;
+        cluster.getLeader().process.kill();
 
-    List<CompletableFuture<Void>> barriers = new ArrayList<>();
-    for (SimulatedReplica replica : cluster.listLiveReplicas()) {
-        cluster.waitUntil(() -> replica.log.getStatus().term() > term && replica.log.getStatus().leaderId() != null);
-        barriers.add(replica.log.awaitReadBarrier());
+        List<CompletableFuture<Void>> barriers = new ArrayList<>();
+        for (SimulatedReplica replica : cluster.listLiveReplicas()) {
+            cluster.waitUntil(() -> replica.log.getStatus().term() > term
+                    && replica.log.getStatus().leaderId() != null);
+            barriers.add(replica.log.awaitReadBarrier());
+        }
+
+        assertThat(cluster.findLeader()).as("a leader that has committed").isEmpty();
+        barriers.forEach(cluster::awaitSuccess);
     }
 
-    assertThat(cluster.findLeader()).as("a leader that has committed").isEmpty();
-    barriers.forEach(cluster::awaitSuccess);
-}
+    @Test
+    void handsOverWhileTheElectedReplicaInstallsASnapshot() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedReplica installer = cluster.listFollowers().getFirst();
+        cluster.installDurationNs = 60_000_000_000L;
+        cluster.isolateReplica(installer.id);
+        cluster.runForMs(5_000);
+        cluster.world.heal();
+        cluster.waitUntil(() -> installer.log.getStatus().detail().equals("installing a snapshot"));
+        cluster.loadBatchSize = 0;
+        cluster.runForMs(200);
 
-@Test
-void handsOverWhileTheElectedReplicaInstallsASnapshot() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
-    SimulatedReplica installer = cluster.listFollowers().getFirst();
-    cluster.installDurationNs = 60_000_000_000L;
-    cluster.isolateReplica(installer.id);
-    cluster.runForMs(5_000);
-    cluster.world.heal();
-    cluster.waitUntil(() -> installer.log.getStatus().detail().equals("installing a snapshot"));
-    cluster.loadBatchSize = 0;
-    cluster.runForMs(200);
+        cluster.getLeader().process.kill();
 
-    cluster.getLeader().process.kill();
+        assertThat(cluster.waitUntil(() -> cluster.findLeader().isPresent())).isLessThan(50);
+    }
 
-    assertThat(cluster.waitUntil(() -> cluster.findLeader().isPresent())).isLessThan(50);
-}
-
-@Test
-void discardsAnAppendOfAnotherTerm() {
+    @Test
+    void discardsAnAppendOfAnotherTerm() {
         SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
         cluster.loadBatchSize = 0;
         cluster.runForMs(100);

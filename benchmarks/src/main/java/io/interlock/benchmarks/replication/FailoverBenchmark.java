@@ -1,13 +1,12 @@
 package io.interlock.benchmarks.replication;
 
-import io.interlock.cli.deployment.LocalClusterMixin;
 import io.interlock.client.ClusterFile;
 import io.interlock.client.InterlockClient;
-import io.interlock.client.Session;
-import io.interlock.core.generator.GridGenerator;
-import io.interlock.deployment.ChildProcess;
-import io.interlock.deployment.LocalCluster;
-import io.interlock.protocol.codec.ModelFiles;
+import io.interlock.client.ServiceStatus;
+import io.interlock.faultharness.cluster.ClusterSettings;
+import io.interlock.faultharness.cluster.ProxiedCluster;
+import io.interlock.faultharness.cluster.ProxyNetwork;
+import io.interlock.protocol.codec.Json;
 import io.interlock.workload.SimulatorClient;
 import io.interlock.workload.bench.BenchSettings;
 import io.interlock.workload.bench.GapDetector;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,21 +25,27 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Repeatedly fails the leader of a local cluster under storm load, and reports what the operators observe. */
+/**
+ * Repeatedly fails the leader or a gateway under storm load, and reports what the operators observe. Links between
+ * processes pass through TCP proxies in this JVM, so run it with a low-pause collector.
+ */
 @Command(name = "FailoverBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class FailoverBenchmark implements Callable<Integer> {
-    private static final Duration FAULT_DURATION = Duration.ofSeconds(2);
+    /** Exceeds the maximum age of a reading. */
+    private static final Duration FAULT_DURATION = Duration.ofMillis(2_500);
 
-    /** What happens to the leader's process: SIGKILL, SIGSTOP or SIGTERM. */
+    /** Each fault but the last hits the leader. Clients still reach a leader that is cut off. */
     enum Fault {
         KILL,
         PAUSE,
-        TERMINATE
+        CUT_OFF,
+        TERMINATE,
+        KILL_GATEWAY
     }
 
     private record Observation(double gapMs, double slowestAnswerMs, long failureCount) {
@@ -47,7 +53,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
         public String toString() {
             return String.format(
                     Locale.ROOT,
-                    "gap %4.0f ms, slowest answer %4.0f ms, %d failed",
+                    "gap %3.0f ms, slowest answer %3.0f ms, %d failed",
                     gapMs,
                     slowestAnswerMs,
                     failureCount);
@@ -69,8 +75,12 @@ public final class FailoverBenchmark implements Callable<Integer> {
     @Option(names = "--stations")
     int stationCount = 420;
 
-    @Mixin
-    LocalClusterMixin localCluster = new LocalClusterMixin();
+    @Option(names = "--replicas")
+    int replicaCount = 3;
+
+    @Option(names = "--leader-timeout-ms", description = "Default: that of the service.")
+    @Nullable
+    Integer leaderTimeoutMs;
 
     private final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
     private long observationStartNs = System.nanoTime();
@@ -81,60 +91,104 @@ public final class FailoverBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Path modelFile = Files.createDirectory(directory).resolve("model.json");
-        ModelFiles.write(modelFile, GridGenerator.generate(stationCount, WorkloadSettings.STORM.seed()));
-        try (LocalCluster cluster = LocalCluster.start(localCluster
-                .createOptions(modelFile, directory.resolve("cluster"))
-                .withUpdateRate(BenchSettings.STORM_UPDATE_RATE))) {
-            ClusterFile clusterFile = cluster.getClusterFile();
-            try (InterlockClient client = InterlockClient.connect(clusterFile);
-                    SimulatorClient simulator = new SimulatorClient(clusterFile);
-                    Workload workload =
-                            new Workload(WorkloadSettings.STORM, clusterFile, client, simulator, exchanges::add)) {
-                workload.start();
-                System.out.println("warm-up: " + observeExchanges(Duration.ofSeconds(restSeconds)));
-                for (Fault fault : faults) {
-                    runTrials(cluster, client.openSession(clusterFile.getToken("supervisor1")), fault);
-                }
+        ClusterSettings settings = new ClusterSettings(
+                WorkloadSettings.STORM.seed(),
+                stationCount,
+                replicaCount,
+                0,
+                BenchSettings.STORM_UPDATE_RATE,
+                leaderTimeoutMs,
+                false,
+                null);
+        try (ProxiedCluster cluster = new ProxiedCluster(Files.createDirectory(directory), settings)) {
+            ClusterFile clusterFile = Json.read(cluster.startProcesses(), ClusterFile.class);
+            try (ReplicaMonitor monitor = new ReplicaMonitor(clusterFile)) {
+                monitor.waitUntilReady();
+                runWorkload(cluster, clusterFile, monitor);
             }
         }
         return 0;
     }
 
-    private void runTrials(LocalCluster cluster, Session session, Fault fault)
+    private void runWorkload(ProxiedCluster cluster, ClusterFile clusterFile, ReplicaMonitor monitor)
+            throws IOException, InterruptedException {
+        try (InterlockClient client = InterlockClient.connect(clusterFile);
+                SimulatorClient simulator = new SimulatorClient(clusterFile);
+                Workload workload =
+                        new Workload(WorkloadSettings.STORM, clusterFile, client, simulator, exchanges::add)) {
+            workload.start();
+            System.out.println("warm-up: " + observeExchanges(Duration.ofSeconds(restSeconds)));
+            for (Fault fault : faults) {
+                runTrials(cluster, monitor, fault);
+            }
+        }
+    }
+
+    private void runTrials(ProxiedCluster cluster, ReplicaMonitor monitor, Fault fault)
             throws IOException, InterruptedException {
         List<Observation> failovers = new ArrayList<>();
+        List<Observation> returns = new ArrayList<>();
+        long firstTerm = monitor.waitUntilReady().term();
+        long stationLossCount = 0;
         do {
-            var status = session.getStatus().join();
-            String leaderId = Objects.requireNonNull(status.leaderId(), "the cluster has no leader");
-            ChildProcess leader = cluster.getProcess(leaderId);
-            sendSignal(
-                    leader,
-                    switch (fault) {
-                        case KILL -> "KILL";
-                        case PAUSE -> "STOP";
-                        case TERMINATE -> "TERM";
-                    });
+            ServiceStatus status = monitor.waitUntilReady();
+            String target = fault == Fault.KILL_GATEWAY
+                    ? ProxiedCluster.GATEWAYS.get(failovers.size() % ProxiedCluster.GATEWAYS.size())
+                    : Objects.requireNonNull(status.leaderId());
+            String survivor = target.equals("r1") ? "r2" : "r1";
+            long earlierLossCount = monitor.readStationLossCount(survivor);
+            Instant faultTime = Instant.now();
+            injectFault(cluster, fault, target);
             failovers.add(observeExchanges(FAULT_DURATION));
-            if (fault == Fault.PAUSE) {
-                sendSignal(leader, "CONT");
-            } else {
-                leader.restart();
-            }
-            cluster.waitUntilReady(leaderId);
-            System.out.println(fault + " " + leaderId + " in term " + status.term() + ": " + failovers.getLast()
-                    + "; on its return: " + observeExchanges(Duration.ofSeconds(restSeconds)));
+            repairFault(cluster, fault, target);
+            monitor.waitUntilReady();
+            returns.add(observeExchanges(Duration.ofSeconds(restSeconds)));
+            stationLossCount += monitor.readStationLossCount(survivor) - earlierLossCount;
+            System.out.printf(
+                    "%s %s %s in term %d: %s; on its return: %s%n",
+                    faultTime, fault, target, status.term(), failovers.getLast(), returns.getLast());
         } while (failovers.size() < trialCount);
+        System.out.printf(
+                "%s in total: median %s; on return: median %s; %d terms, %d stations turned unknown%n",
+                fault,
+                summarizeObservations(failovers),
+                summarizeObservations(returns),
+                monitor.waitUntilReady().term() - firstTerm,
+                stationLossCount);
+    }
+
+    private static void injectFault(ProxiedCluster cluster, Fault fault, String target) {
+        switch (fault) {
+            case KILL, KILL_GATEWAY -> cluster.getProcess(target).kill();
+            case PAUSE -> cluster.getProcess(target).pause();
+            case TERMINATE -> cluster.getProcess(target).terminate();
+            case CUT_OFF -> {
+                for (List<String> others : List.of(cluster.listReplicas(), ProxiedCluster.GATEWAYS)) {
+                    cluster.getNetwork().setDelay(List.of(target), others, ProxyNetwork.BLOCKED_MS);
+                    cluster.getNetwork().setDelay(others, List.of(target), ProxyNetwork.BLOCKED_MS);
+                }
+            }
+        }
+    }
+
+    private static void repairFault(ProxiedCluster cluster, Fault fault, String target) {
+        switch (fault) {
+            case KILL, KILL_GATEWAY, TERMINATE -> cluster.getProcess(target).start();
+            case PAUSE -> cluster.getProcess(target).resume();
+            case CUT_OFF -> cluster.getNetwork().healLinks(false);
+        }
+    }
+
+    private static Observation summarizeObservations(List<Observation> observations) {
         double[] gapsMs =
-                failovers.stream().mapToDouble(Observation::gapMs).sorted().toArray();
-        System.out.println(fault + " in total: median "
-                + new Observation(
-                        gapsMs[gapsMs.length / 2],
-                        failovers.stream()
-                                .mapToDouble(Observation::slowestAnswerMs)
-                                .max()
-                                .orElseThrow(),
-                        failovers.stream().mapToLong(Observation::failureCount).sum()));
+                observations.stream().mapToDouble(Observation::gapMs).sorted().toArray();
+        return new Observation(
+                gapsMs[gapsMs.length / 2],
+                observations.stream()
+                        .mapToDouble(Observation::slowestAnswerMs)
+                        .max()
+                        .orElseThrow(),
+                observations.stream().mapToLong(Observation::failureCount).sum());
     }
 
     /** Waits for {@code duration}, and summarizes the answers since the previous call. */
@@ -153,12 +207,5 @@ public final class FailoverBenchmark implements Callable<Integer> {
             observationStartNs = exchange.answerTimeNs();
         }
         return new Observation(gaps.getLongestGapMs(), slowestAnswerNs / 1e6, failureCount);
-    }
-
-    private static void sendSignal(ChildProcess process, String signal) throws IOException, InterruptedException {
-        String command = "kill -" + signal + " " + process.getPid();
-        if (new ProcessBuilder("sh", "-c", command).inheritIO().start().waitFor() != 0) {
-            throw new IOException(command + " failed");
-        }
     }
 }

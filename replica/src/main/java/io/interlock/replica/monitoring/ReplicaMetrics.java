@@ -18,6 +18,7 @@ public record ReplicaMetrics(
         Counter verificationMismatches,
         Counter leaderChanges,
         Counter logTimeJumps,
+        Counter stationLosses,
         Counter telemetryProblems) {
     public static ReplicaMetrics registerMeters(MeterRegistry registry) {
         return new ReplicaMetrics(
@@ -30,6 +31,7 @@ public record ReplicaMetrics(
                 registerCounter(registry, "verification.mismatches", "Checked decisions with another result"),
                 registerCounter(registry, "leader.changes", "New leaders that this replica has seen"),
                 registerCounter(registry, "log.time.jumps", "Takeovers that expired all permits and readings"),
+                registerCounter(registry, "station.losses", "Decreases in the number of fresh stations"),
                 registerCounter(registry, "telemetry.problems", "Gateway batches with input that was dropped"));
     }
 

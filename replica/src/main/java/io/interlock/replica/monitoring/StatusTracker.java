@@ -33,7 +33,7 @@ public final class StatusTracker implements CommitListener {
     private final ReplicaMetrics metrics;
 
     private volatile StateSummary stateSummary = new StateSummary(0, 0, 0, null);
-    private volatile FieldSummary fieldSummary = new FieldSummary(0, 0, 0, 0);
+    private volatile FieldSummary fieldSummary = new FieldSummary(0, 0, 0, 0, 0);
     private boolean hasFieldChanged;
 
     /** The last entry was created no earlier than {@code createdNs} on the local clock. */
@@ -43,7 +43,12 @@ public final class StatusTracker implements CommitListener {
             int permitCount,
             @Nullable Long createdNs) {}
 
-    private record FieldSummary(int stationCount, int freshStationCount, long maxStationAgeMs, long inDoubtCount) {}
+    private record FieldSummary(
+            int stationCount,
+            int freshStationCount,
+            long redundantStationCount,
+            long maxStationAgeMs,
+            long inDoubtCount) {}
 
     public StatusTracker(
             ReplicaEnvironment environment, CommittedState committed, LogTimeBounds bounds, ReplicaMetrics metrics) {
@@ -95,11 +100,13 @@ public final class StatusTracker implements CommitListener {
         hasFieldChanged = false;
         if (state.isBootstrapped()) {
             List<StationLink> links = state.getStationLinks();
+            int previousFreshCount = fieldSummary.freshStationCount();
             fieldSummary = new FieldSummary(
                     links.size(),
                     (int) links.stream()
                             .filter(link -> link.status() == StationLink.Status.FRESH)
                             .count(),
+                    links.stream().filter(link -> link.gateways().size() > 1).count(),
                     links.stream()
                             .mapToLong(link -> Objects.requireNonNullElse(link.ageMs(), 0L))
                             .max()
@@ -108,6 +115,7 @@ public final class StatusTracker implements CommitListener {
                             .map(command -> state.findOutstandingPermit(command.permitId()))
                             .filter(permit -> permit != null && permit.state() == PermitState.IN_DOUBT)
                             .count());
+            metrics.stationLosses().increment(Math.max(0, previousFreshCount - fieldSummary.freshStationCount()));
         }
     }
 
@@ -181,6 +189,10 @@ public final class StatusTracker implements CommitListener {
                 "stations.fresh",
                 "Stations whose readings count",
                 () -> getStatus().freshStationCount());
+        registerGauge(
+                "stations.redundant",
+                "Stations linked to more than one gateway",
+                () -> fieldSummary.redundantStationCount());
         registerGauge(
                 "station.age.max.seconds",
                 "Greatest age of a station's readings",

@@ -327,7 +327,7 @@ final class ConsensusNode implements PeerListener {
         isFlushScheduled = false;
         if (leadership != null) {
             readIndexes.answerDeferredRequests();
-leadership.flush();
+            leadership.flush();
         }
         durableLog.startWrite();
         List<CommittedEntry> entries = raft.drainCommittedEntries();

@@ -139,20 +139,27 @@ final class Leadership {
         boolean isDiskBehind = shipper.getAcceptedIndex(raft.getSelf()) < previousTickCommitIndex;
         previousTickCommitIndex = raft.getCommitIndex();
         slowDiskTicks = Math.clamp(slowDiskTicks + (isDiskBehind ? 1 : -1), 0, SLOW_DISK_TICKS);
-String reason = findHandOverReason(isInstallingSnapshot);
-if (reason != null && findSuccessor() != null) {
-LOGGER.warn("{} transfers leadership: {}", raft.getSelf(), reason);
-slowDiskTicks = 0;
-startTransfer(new CompletableFuture<>());
-}
-}
+        String reason = findHandOverReason(isInstallingSnapshot);
+        if (reason != null && findSuccessor() != null) {
+            LOGGER.warn("{} transfers leadership: {}", raft.getSelf(), reason);
+            slowDiskTicks = 0;
+            startTransfer(new CompletableFuture<>());
+        }
+    }
 
-private @Nullable String findHandOverReason(boolean isInstallingSnapshot) {
-if (isInstallingSnapshot) { return "it cannot serve until it has installed a snapshot"; }
-if (slowDiskTicks == SLOW_DISK_TICKS) { return "its disk is slow"; }
-boolean isRegistered = raft.getLog().getCluster().addresses().containsKey(raft.getSelf().replicaId());
-return !isRegistered && raft.canChangeMembership() ? "it was removed" : null;
-}
+    private @Nullable String findHandOverReason(boolean isInstallingSnapshot) {
+        if (isInstallingSnapshot) {
+            return "it cannot serve until it has installed a snapshot";
+        }
+        if (slowDiskTicks == SLOW_DISK_TICKS) {
+            return "its disk is slow";
+        }
+        boolean isRegistered = raft.getLog()
+                .getCluster()
+                .addresses()
+                .containsKey(raft.getSelf().replicaId());
+        return !isRegistered && raft.canChangeMembership() ? "it was removed" : null;
+    }
 
     private @Nullable Peer findSuccessor() {
         return quorums.listConnectedVoters().stream()

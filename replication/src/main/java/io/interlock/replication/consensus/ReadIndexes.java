@@ -1,7 +1,5 @@
 package io.interlock.replication.consensus;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.interlock.replication.ReplicationException;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.peer.Peer;
@@ -10,6 +8,8 @@ import io.interlock.replication.peer.PeerMessage.ReadIndexResponse;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.RaftCore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -25,11 +25,11 @@ final class ReadIndexes {
     private final RaftCore raft;
     private final PeerNetwork network;
     private final NavigableMap<Long, Request> requests = new TreeMap<>();
-    
-/** Requests that reached a new leader before its first commit, when its commit index may still be too low. */
-private final List<Runnable> deferredAnswers = new ArrayList<>();
 
-private long nextRequestId;
+    /** Requests that reached a new leader before its first commit, when its commit index may still be too low. */
+    private final List<Runnable> deferredAnswers = new ArrayList<>();
+
+    private long nextRequestId;
     private long tickCount;
 
     ReadIndexes(RaftCore raft, PeerNetwork network) {
@@ -57,20 +57,23 @@ private long nextRequestId;
 
     /** A request that cannot be confirmed gets no response: its sender sees the leader change, or times out. */
     void answerRequest(long requestId, Consumer<ReadIndexResponse> responder) {
-        if (!raft.isLeader()) { return; }
-if (raft.hasCommittedInTerm()) {
-var unused = raft.requestReadIndex().thenAccept(index -> responder.accept(new ReadIndexResponse(requestId, index)));
-} else if (deferredAnswers.size() < MAX_PENDING_REQUESTS) {
-deferredAnswers.add(() -> answerRequest(requestId, responder));
-}
-}
+        if (!raft.isLeader()) {
+            return;
+        }
+        if (raft.hasCommittedInTerm()) {
+            var unused = raft.requestReadIndex()
+                    .thenAccept(index -> responder.accept(new ReadIndexResponse(requestId, index)));
+        } else if (deferredAnswers.size() < MAX_PENDING_REQUESTS) {
+            deferredAnswers.add(() -> answerRequest(requestId, responder));
+        }
+    }
 
-void answerDeferredRequests() {
-if (!deferredAnswers.isEmpty() && raft.hasCommittedInTerm()) {
-deferredAnswers.forEach(Runnable::run);
-deferredAnswers.clear();
-}
-}
+    void answerDeferredRequests() {
+        if (!deferredAnswers.isEmpty() && raft.hasCommittedInTerm()) {
+            deferredAnswers.forEach(Runnable::run);
+            deferredAnswers.clear();
+        }
+    }
 
     void onResponse(ReadIndexResponse response) {
         Request request = requests.remove(response.requestId());
@@ -84,7 +87,7 @@ deferredAnswers.clear();
     }
 
     void onLeaderChange() {
-deferredAnswers.clear();
+        deferredAnswers.clear();
         failRequests(Long.MAX_VALUE, "the leader changed");
     }
 

@@ -12,8 +12,8 @@ public final class Ticks {
 
     public static final int HEARTBEAT_INTERVAL = 2;
 
-/** How long a first election may take. It includes round trips and syncs, which a stream of heartbeats does not. */
-public static final int ELECTION_TIMEOUT = 20;
+    /** How long a first election may take. It includes round trips and syncs, which a stream of heartbeats does not. */
+    public static final int ELECTION_TIMEOUT = 20;
 
     /** How long a leader continues without hearing from a quorum. */
     public static final int QUORUM_TIMEOUT = 30;

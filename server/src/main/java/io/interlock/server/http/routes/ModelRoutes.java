@@ -1,6 +1,5 @@
 package io.interlock.server.http.routes;
 
-import java.util.Objects;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
@@ -23,6 +22,7 @@ import io.interlock.server.http.routing.Route;
 import io.interlock.server.http.routing.Route.Access;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -81,7 +81,12 @@ final class ModelRoutes {
         String justification = exchange.getParameter("justification");
         return supplyAsync(() -> validateAndEncode(exchange.body()), context.workers())
                 .thenCompose(model -> context.submitRequest(
-                        exchange, new Request.ProposeModel(Objects.requireNonNullElseGet(exchange.findParameter("requestId"), RouteContext::generateRequestId), model, justification)));
+                        exchange,
+                        new Request.ProposeModel(
+                                Objects.requireNonNullElseGet(
+                                        exchange.findParameter("requestId"), RouteContext::generateRequestId),
+                                model,
+                                justification)));
     }
 
     /** Synchronized, so that only one upload at a time is expanded in memory. */

@@ -1,6 +1,5 @@
 package io.interlock.server.http.routes;
 
-import java.util.UUID;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
@@ -12,6 +11,7 @@ import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -24,17 +24,19 @@ record RouteContext(ReplicaService service, Executor workers, Downloads download
         return route.addQueryParameter("requestId", "The idempotency key, as an alternative to the field in the body.")
                 .acceptJson(requestType)
                 .replyWith(replyType, exchange -> submitRequest(exchange, bindRequest(exchange, requestType)));
-}
+    }
 
-private static Request bindRequest(Exchange exchange, Class<? extends Request> requestType) {
-Request request = exchange.bindBody(requestType);
-return request.requestId() != null ? request : exchange.bindBody(requestType, Map.of("requestId", generateRequestId()));
-}
+    private static Request bindRequest(Exchange exchange, Class<? extends Request> requestType) {
+        Request request = exchange.bindBody(requestType);
+        return request.requestId() != null
+                ? request
+                : exchange.bindBody(requestType, Map.of("requestId", generateRequestId()));
+    }
 
-/** Returns a key for a request that has none, so that this replica can repeat it at the next leader. */
-static String generateRequestId() {
-return UUID.randomUUID().toString();
-}
+    /** Returns a key for a request that has none, so that this replica can repeat it at the next leader. */
+    static String generateRequestId() {
+        return UUID.randomUUID().toString();
+    }
 
     CompletableFuture<Resource> submitRequest(Exchange exchange, Request request) {
         return service.submitRequest(new Submission(exchange.getUser().name(), request));

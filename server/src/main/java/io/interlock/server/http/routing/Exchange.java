@@ -66,12 +66,12 @@ public record Exchange(
 
     /** Binds the JSON body, with the path and query parameters as further fields, to {@code type}. */
     public <T> T bindBody(Class<T> type) {
-return bindBody(type, Map.of());
-}
+        return bindBody(type, Map.of());
+    }
 
-/** As {@link #bindBody(Class)}, and sets {@code extraFields}. */
-public <T> T bindBody(Class<T> type, Map<String, String> extraFields) {
-if (parameters.isEmpty() && extraFields.isEmpty() && body.length() > 0) {
+    /** As {@link #bindBody(Class)}, and sets {@code extraFields}. */
+    public <T> T bindBody(Class<T> type, Map<String, String> extraFields) {
+        if (parameters.isEmpty() && extraFields.isEmpty() && body.length() > 0) {
             return Json.read(body.getBytes(), type);
         }
         ObjectNode fields =
@@ -83,6 +83,6 @@ if (parameters.isEmpty() && extraFields.isEmpty() && body.length() > 0) {
             fields.put(name, value);
         });
         extraFields.forEach(fields::put);
-return Json.read(Json.write(fields), type);
+        return Json.read(Json.write(fields), type);
     }
 }
