@@ -12,7 +12,10 @@ import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
-/** The indexes of decisions by time, user, station and device. Each key ends with wall time and network version. */
+/**
+ * The indexes of decisions. Each key ends with a wall time and the network version. The time is 0 except in the index by
+ * time, so that a step of a wall clock does not reorder the other indexes.
+ */
 final class DecisionIndex {
     /** Bounds the work for one page when few decisions match. */
     private static final int MAX_SCANNED_ROWS = 10_000;
@@ -21,11 +24,12 @@ final class DecisionIndex {
 
     static List<byte[]> createKeys(Decision decision, long networkVersion) {
         return Stream.of(
-                        Keys.DECISION_BY_TIME.createKey(),
-                        Keys.DECISION_BY_USER.createKey(decision.user()),
-                        Keys.DECISION_BY_STATION.createKey(decision.station()),
-                        Keys.DECISION_BY_DEVICE.createKey(decision.device()))
-                .map(prefix -> Keys.appendNumber(appendTime(prefix, decision.wallTimeMs()), networkVersion))
+                        appendTime(Keys.DECISION_BY_TIME.createKey(), decision.wallTimeMs()),
+                        appendTime(Keys.DECISION_BY_VERSION.createKey(), 0),
+                        appendTime(Keys.DECISION_BY_USER.createKey(decision.user()), 0),
+                        appendTime(Keys.DECISION_BY_STATION.createKey(decision.station()), 0),
+                        appendTime(Keys.DECISION_BY_DEVICE.createKey(decision.device()), 0))
+                .map(prefix -> Keys.appendNumber(prefix, networkVersion))
                 .toList();
     }
 
@@ -62,13 +66,18 @@ final class DecisionIndex {
     }
 
     private static byte[] selectPrefix(DecisionQuery query) {
+        if (query.fromTimeMs() != null || query.toTimeMs() != null) {
+            return Keys.DECISION_BY_TIME.createKey();
+        }
         if (query.device() != null) {
             return Keys.DECISION_BY_DEVICE.createKey(query.device());
         }
         if (query.station() != null) {
             return Keys.DECISION_BY_STATION.createKey(query.station());
         }
-        return query.user() != null ? Keys.DECISION_BY_USER.createKey(query.user()) : Keys.DECISION_BY_TIME.createKey();
+        return query.user() != null
+                ? Keys.DECISION_BY_USER.createKey(query.user())
+                : Keys.DECISION_BY_VERSION.createKey();
     }
 
     private static byte[] appendTime(byte[] prefix, long timeMs) {

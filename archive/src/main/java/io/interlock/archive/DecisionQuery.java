@@ -6,7 +6,8 @@ import io.interlock.core.api.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A search for decisions, newest first. A null filter matches everything.
+ * A search for decisions, newest first: by wall time with a time filter, and otherwise in log order. A null filter
+ * matches everything.
  *
  * @param fromTimeMs the inclusive start, in Unix milliseconds
  * @param toTimeMs the exclusive end

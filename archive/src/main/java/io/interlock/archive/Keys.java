@@ -9,6 +9,7 @@ enum Keys {
     ENTRY('e'),
     RECEIPT('k'),
     RESOURCE('r'),
+    DECISION_BY_VERSION('v'),
     DECISION_BY_TIME('t'),
     DECISION_BY_USER('u'),
     DECISION_BY_STATION('s'),

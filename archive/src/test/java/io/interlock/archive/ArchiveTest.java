@@ -11,6 +11,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.DecisionPage;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.testing.MutationFuzzer;
+import io.interlock.protocol.codec.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -76,6 +77,21 @@ class ArchiveTest {
                         4,
                         null)))
                 .isEqualTo(RUN.decisions.subList(2, 9).reversed());
+    }
+
+    @Test
+    void listsInLogOrderAfterWallClockStep() {
+        Decision first = RUN.decisions.getFirst();
+        List<ArchiveEntry> entries = new ArrayList<>(RUN.entries);
+        String steppedEntry = Json.format(entries.getFirst())
+                .replace("\"wallTimeMs\" : " + first.wallTimeMs(), "\"wallTimeMs\" : 9999999999");
+        entries.set(0, Json.read(steppedEntry.getBytes(UTF_8), ArchiveEntry.class));
+        assertThat(RecordedRun.createArchive(entries)
+                        .searchDecisions(DecisionQuery.ALL)
+                        .decisions()
+                        .getLast()
+                        .wallTimeMs())
+                .isEqualTo(9_999_999_999L);
     }
 
     @Test

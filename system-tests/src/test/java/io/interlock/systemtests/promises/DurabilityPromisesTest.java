@@ -42,9 +42,7 @@ class DurabilityPromisesTest {
                 decisions.add(operator.requestPermit("F.feeder1", OPEN).join());
                 cluster.getProcess(leaderId).kill();
             }
-            decisions.forEach(decision -> assertThat(
-                            operator.getDecision(decision.decisionId()).join())
-                    .isEqualTo(decision));
+            decisions.forEach(decision -> assertLogged(operator, decision));
             assertRefused(operator.dispatchPermit(permitId).join(), ReasonCode.PERMIT_USED);
         }
     }
@@ -110,7 +108,7 @@ class DurabilityPromisesTest {
             restartReplicas(cluster);
 
             Session operator = cluster.openSession("operator1");
-            assertThat(operator.getDecision(issued.decisionId()).join()).isEqualTo(issued);
+            assertLogged(operator, issued);
             assertThat(operator.dispatchPermit(issued.permitId()).join().outcome())
                     .isEqualTo(Outcome.REFUSED);
             assertRefused(operator.requestPermit("T.tie2", CLOSE).join(), ReasonCode.UNSYNCHRONIZED_PARALLEL);
@@ -138,7 +136,7 @@ class DurabilityPromisesTest {
             cluster.getProcess(survivorId).kill();
 
             Session operator = cluster.openSession("operator1");
-            assertThat(operator.getDecision(issued.decisionId()).join()).isEqualTo(issued);
+            assertLogged(operator, issued);
             assertThat(operator.dispatchPermit(issued.permitId()).join().outcome())
                     .isEqualTo(Outcome.REFUSED);
         }
@@ -154,5 +152,11 @@ class DurabilityPromisesTest {
                 directory,
                 PromiseGrid.buildModel(),
                 options -> options.withManualField(true).withReplicas(replicaCount));
+    }
+
+    /** The client may have received {@code decision} through a retry, so only its replayed flag may differ. */
+    private static void assertLogged(Session session, Decision decision) {
+        assertThat(session.getDecision(decision.decisionId()).join().markReplayed())
+                .isEqualTo(decision.markReplayed());
     }
 }
