@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
  *
  * <pre>
  * Each of A, B and C:  bus--Q0--Q9--+--tapped line L      bus--FEEDER--load      bus--SPARE--(nothing)
- *                                   +--Q8 (earth), sensor V                      bus--PROBE--(nothing)
+ *                                   +--Q8 (earth), sensor V                      bus--PROBE, EARLY_PROBE--(nothing)
  * Infeeds of one network at A.bus and B.bus.  An island:  A.bus--A.TIE--tie line--B.TIE--generator
  * </pre>
  */
@@ -84,7 +84,8 @@ final class SimulatedCluster {
                     .addBreaker(id + ".FEEDER", id + ".bus", id + ".feeder", CLOSED)
                     .addLoad(id + ".load", id + ".feeder")
                     .addBreaker(id + ".SPARE", id + ".bus", id + ".spare", OPEN)
-                    .addBreaker(id + ".PROBE", id + ".bus", id + ".probe", OPEN);
+                    .addBreaker(id + ".PROBE", id + ".bus", id + ".probe", OPEN)
+                    .addBreaker(id + ".EARLY_PROBE", id + ".bus", id + ".earlyProbe", OPEN);
         }
         return builder.selectStation("A")
                 .addSource("A.infeed", "A.bus", "north")

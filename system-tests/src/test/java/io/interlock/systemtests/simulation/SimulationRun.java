@@ -23,6 +23,7 @@ import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.simulator.recording.FieldEvent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** One seed: load under faults, then a liveness phase in which the healed cluster must do its main job. */
@@ -63,19 +64,32 @@ final class SimulationRun {
 
     /** Requires that a close, which needs fresh readings, moves a device in every station within 5 s of healing. */
     private static void checkLiveness(SimulatedCluster cluster) {
-        List<String> devices = SimulatedCluster.STATIONS.stream()
-                .map(station -> station + ".PROBE")
-                .toList();
-        // For 2 s, a command may go to a station epoch that a fault has ended, and is then rightly IN_DOUBT.
-        cluster.world.schedule(SECONDS.toNanos(2), () -> devices.forEach(device -> retryClose(cluster, device, 0)));
+        for (String station : SimulatedCluster.STATIONS) {
+            retryClose(cluster, station + ".EARLY_PROBE", 0);
+            cluster.world.schedule(SECONDS.toNanos(2), () -> retryClose(cluster, station + ".PROBE", 0));
+        }
         cluster.group.waitUntil(
-                "a device closed in every station",
-                () -> devices.stream()
-                        .allMatch(device -> cluster.field.getDeviceState(device).closed()));
+                "both devices closed in every station",
+                () -> SimulatedCluster.STATIONS.stream()
+                        .allMatch(station -> isClosed(cluster, station + ".PROBE")
+                                && (isClosed(cluster, station + ".EARLY_PROBE")
+                                        || isDispatchedToEndedEpoch(cluster, station + ".EARLY_PROBE"))));
+    }
+
+    private static boolean isClosed(SimulatedCluster cluster, String device) {
+        return cluster.field.getDeviceState(device).closed();
+    }
+
+    /** For 2 s after a station restarts, a command may go to its previous epoch, and then rightly stays unresolved. */
+    private static boolean isDispatchedToEndedEpoch(SimulatedCluster cluster, String device) {
+        InterlockState state = cluster.log.getState();
+        return state.getUnresolvedCommands().stream()
+                .anyMatch(command -> command.device().equals(device)
+                        && !Objects.equals(state.findStationEpoch(command.station()), command.stationEpoch()));
     }
 
     private static void retryClose(SimulatedCluster cluster, String device, int attemptIndex) {
-        if (!cluster.field.getDeviceState(device).closed()) {
+        if (!isClosed(cluster, device)) {
             List<SimulatedReplica> replicas = cluster.group.getReplicas();
             Request request = new Request.Command(device + attemptIndex, device, Action.CLOSE, false, null, true);
             var unused = replicas.get(attemptIndex % replicas.size())

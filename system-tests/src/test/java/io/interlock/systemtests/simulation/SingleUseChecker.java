@@ -26,6 +26,9 @@ final class SingleUseChecker implements PromiseChecker {
     /** Includes the hop from a simulated station to its drive. */
     private static final long DELIVERY_WINDOW_NS = SECONDS.toNanos(2) + FaultInjector.MAX_LATENCY_NS;
 
+    /** Bounds the start of a command at a stale station too, whatever age the service has logged. */
+    private static final long MAX_CLOCK_ERROR_MS = 2_000;
+
     private final Map<String, Long> issueTimesNs = new HashMap<>();
     private final Map<String, Long> deliveryDeadlinesNs = new HashMap<>();
     private final Set<String> startedPermits = new HashSet<>();
@@ -50,7 +53,8 @@ final class SingleUseChecker implements PromiseChecker {
                 // The leader knows a station's clock only to within the age of its last echo.
                 long ageMs = state.getStationLink(state.getModel().getStations().requireIndex(permit.station()))
                         .ageMs();
-                long deadlineNs = decidedNs + MILLISECONDS.toNanos(ageMs) + DELIVERY_WINDOW_NS;
+                long deadlineNs =
+                        decidedNs + MILLISECONDS.toNanos(Math.min(ageMs, MAX_CLOCK_ERROR_MS)) + DELIVERY_WINDOW_NS;
                 assertThat(deliveryDeadlinesNs.put(permit.id(), deadlineNs))
                         .as("earlier dispatch of %s", permit)
                         .isNull();
