@@ -20,7 +20,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Every answered request and its outcome, indexed and hash-chained. Nothing is ever deleted. Thread-safe. */
+/** Every answered request and its outcome, indexed and hash-chained. Entries never expire. Thread-safe. */
 public final class Archive implements ArchiveLookup, AutoCloseable {
     /** The subdirectory of a replica's data directory. */
     public static final String DIRECTORY_NAME = "archive";
@@ -31,8 +31,12 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     public Archive(KeyValueStore store) {
         this.store = store;
         StoreFormat.checkVersion(store, DIRECTORY_NAME);
+        lastEntry = readLastEntry(store);
+    }
+
+    private static StoredEntry readLastEntry(KeyValueStore store) {
         Row lastRow = store.findFirst(Keys.ENTRY.createKey(0), Keys.ENTRY.createKey(Long.MAX_VALUE), Order.DESCENDING);
-        lastEntry = lastRow == null ? StoredEntry.ORIGIN : StoredEntry.fromRow(lastRow);
+        return lastRow == null ? StoredEntry.ORIGIN : StoredEntry.fromRow(lastRow);
     }
 
     /** Returns the network version of the last entry, or 0. */
@@ -69,7 +73,13 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
         lastEntry = previous;
     }
 
-    private static void addIndexRows(ArchiveEntry entry, List<Row> rows) {
+    /** Removes the entries at and after {@code networkVersion}, which a forced recovery has replaced. */
+    public synchronized void removeEntriesFrom(long networkVersion) {
+        new ArchiveTruncation(store).removeEntriesFrom(networkVersion);
+        lastEntry = readLastEntry(store);
+    }
+
+    static void addIndexRows(ArchiveEntry entry, List<Row> rows) {
         byte[] version = Keys.encodeNumber(entry.networkVersion());
         Receipt receipt = entry.receipt();
         String requestId =
@@ -90,7 +100,7 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     }
 
     /** Ids are unique across resource types. */
-    private static @Nullable String getId(Resource resource) {
+    static @Nullable String getId(Resource resource) {
         return switch (resource) {
             case Decision decision -> decision.decisionId();
             case Permit permit -> permit.id();
@@ -142,12 +152,17 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
 
     /** Returns about {@code maxBytes} of the payloads after {@code afterVersion}, for {@link #appendEncoded} on a peer. */
     public List<byte[]> readEncoded(long afterVersion, int maxBytes) {
+        return readEncoded(afterVersion, Long.MAX_VALUE, maxBytes);
+    }
+
+    /** As {@link #readEncoded(long, int)}, but stops at the entry of {@code lastVersion}. */
+    public List<byte[]> readEncoded(long afterVersion, long lastVersion, int maxBytes) {
         List<byte[]> payloads = new ArrayList<>();
         long[] byteCount = {0};
         scanEntries(afterVersion, entry -> {
             payloads.add(entry.payload());
             byteCount[0] += entry.payload().length;
-            return byteCount[0] < maxBytes;
+            return byteCount[0] < maxBytes && entry.networkVersion() < lastVersion;
         });
         return payloads;
     }

@@ -69,6 +69,14 @@ public final class History implements AutoCloseable {
                 .ifPresent(checkpoint -> deleteBeforeCheckpoint(checkpoint.getKey()));
     }
 
+    /** Removes the items at and after {@code networkVersion}, which a forced recovery has replaced. */
+    public synchronized void removeItemsFrom(long networkVersion) {
+        store.deleteRange(
+                Keys.CHECKPOINT_TIME.createKey(networkVersion), Keys.CHECKPOINT_TIME.createKey(Long.MAX_VALUE));
+        store.deleteRange(createKey(networkVersion, false), Keys.HISTORY.createKey(Long.MAX_VALUE));
+        checkpointTimesByVersion.tailMap(networkVersion).clear();
+    }
+
     private void deleteBeforeCheckpoint(long networkVersion) {
         store.deleteRange(Keys.CHECKPOINT_TIME.createKey(0), Keys.CHECKPOINT_TIME.createKey(networkVersion));
         store.deleteRange(createKey(0, false), createKey(networkVersion, true));

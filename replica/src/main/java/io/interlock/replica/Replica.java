@@ -103,19 +103,18 @@ public final class Replica implements LogListener {
         Sequencer leader = sequencer;
         if (leader != null && leader.getClock().term() == term) {
             leader.commitBatch(payload, entries -> {
-                entries.forEach(entry -> context.committed().applyEntry(entry, term));
+                context.committed().applyBatch(entries, term, entry -> {});
                 statusTracker.publishStateSummary();
             });
             publishLeadership(leader);
         } else {
             endLeadership();
-            for (EncodedEntry entry : EncodedEntry.decodeBatch(payload)) {
+            context.committed().applyBatch(EncodedEntry.decodeBatch(payload), term, entry -> {
                 // A replica that lags needs all its time to catch up; the offline audit covers what it skips.
                 if (statusTracker.hasRecentState()) {
-                    verifier.verifyEntry(context.committed().getState(), entry.entry());
+                    verifier.verifyEntry(context.committed().getState(), entry);
                 }
-                context.committed().applyEntry(entry, term);
-            }
+            });
             statusTracker.publishStateSummary();
         }
     }
@@ -134,7 +133,9 @@ public final class Replica implements LogListener {
     public void onLeaderReady(long term) {
         InterlockState state = context.committed().getState();
         long incarnation = environment.log().getStatus().incarnation();
-        checkLogCoversArchive(state);
+        if (incarnation == state.getIncarnation()) {
+            checkLogCoversArchive(state);
+        }
         LogClock clock = bounds.startClock(
                 term, state.getTerm(), state.getLogTimeMs(), context.getLoop().getMonotonicTimeNs());
         if (clock.hasJumped()) {
@@ -250,7 +251,16 @@ public final class Replica implements LogListener {
                 clockSynchronizer.handleResponse(response);
                 handleNewBound();
             }
-            case PeerMessage.ArchiveRequest request -> archiveCopier.handleRequest(senderId, request);
+            case PeerMessage.ArchiveRequest request -> {
+                // Until this replica has applied the latest restore, its archive may end with replaced entries.
+                InterlockState state = context.committed().getState();
+                if (state.isBootstrapped()
+                        && (request.lastVersion() <= state.getVersion()
+                                || state.getIncarnation()
+                                        == environment.log().getStatus().incarnation())) {
+                    archiveCopier.handleRequest(senderId, request);
+                }
+            }
             case PeerMessage.ArchiveResponse response -> archiveCopier.handleResponse(response);
         }
     }

@@ -7,6 +7,7 @@ import io.interlock.archive.Archive;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
@@ -27,13 +28,18 @@ import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
+import io.interlock.replication.ReplicatedLogs;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.transport.simulation.SimulatedWorld;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three simulated replicas without gateways, so every reading is unknown and every close is a logged refusal. */
 class ReplicaServiceTest {
@@ -69,9 +75,7 @@ class ReplicaServiceTest {
 
     @Test
     void rebuiltReplicaHasTheCompactedDecisionsWhenItBecomesReady() {
-        List<Decision> decisions = IntStream.range(0, 500)
-                .mapToObj(index -> decideCommand(leader, "alice", "key" + index, Action.CLOSE))
-                .toList();
+        List<Decision> decisions = decideCommands(leader, "key", 500);
 
         follower.cutPower();
         follower.wipeDisk();
@@ -82,6 +86,41 @@ class ReplicaServiceTest {
                 .isEqualTo(decisions.getFirst());
         assertThat(group.awaitResult(follower.getService().queryArchive(Archive::verifyHashChain)))
                 .isEqualTo(group.awaitResult(leader.getService().queryArchive(Archive::verifyHashChain)));
+    }
+
+    /** The other replica lost only its log, and joins through the restore entry or through a later snapshot. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 300})
+    void forcedRecoveryRemovesArchiveEntriesBeyondTheRecoveredLog(int laterDecisionCount) {
+        Decision permitted = decideCommand(leader, "alice", "permitted", Action.OPEN);
+        group.waitUntil("an archived permit", () -> follower.getArchive().findReceipt("alice", "permitted") != null);
+        Map<String, byte[]> recoveredLog = follower.getLogStorage().copyFiles();
+        group.awaitResult(submitRequest(leader, "alice", new Request.CancelPermit("cancel", permitted.permitId())));
+        List<Decision> lostDecisions = decideCommands(leader, "lost", 10);
+        for (SimulatedReplica replica : group.getReplicas()) {
+            group.awaitResult(replica.getService().queryArchive(Archive::getLastVersion));
+        }
+        group.getReplicas().forEach(replica -> replica.getProcess().kill());
+        follower.getLogStorage().replaceFiles(recoveredLog);
+        leader.getLogStorage().replaceFiles(Map.of());
+
+        ReplicatedLogs.forceRecovery(follower.getLogStorage(), SimulatedReplicaGroup.INCARNATION + 1);
+        follower.start();
+        group.waitUntil("a ready survivor", follower::isReady);
+        List<Decision> laterDecisions = decideCommands(follower, "later", laterDecisionCount);
+        leader.start();
+        group.waitUntil("a second ready replica", leader::isReady);
+
+        for (SimulatedReplica replica : List.of(follower, leader)) {
+            Archive archive = group.awaitResult(replica.getService().queryArchive(Function.identity()));
+            assertThat(laterDecisions)
+                    .allMatch(decision -> decision.equals(archive.findDecision(decision.decisionId())));
+            assertThat(lostDecisions).allMatch(decision -> archive.findDecision(decision.decisionId()) == null);
+            assertThat(archive.findReceipt("alice", "cancel")).isNull();
+            assertThat(archive.findEndedPermit(permitted.permitId()).state()).isEqualTo(PermitState.EXPIRED);
+            assertThat(archive.verifyHashChain())
+                    .isEqualTo(follower.getArchive().verifyHashChain());
+        }
     }
 
     @Test
@@ -214,6 +253,12 @@ class ReplicaServiceTest {
 
     private Decision decideCommand(SimulatedReplica replica, String user, String requestId, Action action) {
         return (Decision) group.awaitResult(submitCommand(replica, user, requestId, action));
+    }
+
+    private List<Decision> decideCommands(SimulatedReplica replica, String requestIdPrefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> decideCommand(replica, "alice", requestIdPrefix + index, Action.CLOSE))
+                .toList();
     }
 
     private void assertRejected(CompletableFuture<?> call, Rejection.Kind expectedKind) {

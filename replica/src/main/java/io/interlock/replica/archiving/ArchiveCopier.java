@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class ArchiveCopier {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveCopier.class);
     private static final int CHUNK_BYTES = 1 << 20;
-    private static final long RESPONSE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
+    private static final long MIN_RESPONSE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
+    private static final long MAX_RESPONSE_TIMEOUT_NS = MILLISECONDS.toNanos(60_000);
 
     private final EventLoop loop;
     private final Executor backgroundExecutor;
@@ -32,6 +33,10 @@ public final class ArchiveCopier {
     private @Nullable Cancellable responseTimeout;
     private long targetVersion;
     private int sourceIndex;
+    private long chunkStartNs;
+
+    /** Follows the speed of the link, because each timeout queues a duplicate chunk ahead of the next one. */
+    private long responseTimeoutNs;
 
     public ArchiveCopier(
             EventLoop loop,
@@ -54,13 +59,15 @@ public final class ArchiveCopier {
         }
         targetVersion = networkVersion;
         completion = new CompletableFuture<>();
+        responseTimeoutNs = MIN_RESPONSE_TIMEOUT_NS;
+        chunkStartNs = loop.getMonotonicTimeNs();
         requestChunk();
         return completion;
     }
 
     public void handleRequest(String senderId, ArchiveRequest request) {
         backgroundExecutor.execute(() -> {
-            List<byte[]> entries = archive.readEncoded(request.afterVersion(), CHUNK_BYTES);
+            List<byte[]> entries = archive.readEncoded(request.afterVersion(), request.lastVersion(), CHUNK_BYTES);
             if (!entries.isEmpty()) {
                 loop.execute(() -> peers.sendMessage(senderId, new ArchiveResponse(request.afterVersion(), entries)));
             }
@@ -71,6 +78,10 @@ public final class ArchiveCopier {
         if (responseTimeout != null && response.afterVersion() == archive.getLastVersion()) {
             responseTimeout.cancel();
             responseTimeout = null;
+            long nowNs = loop.getMonotonicTimeNs();
+            responseTimeoutNs =
+                    Math.clamp(4 * (nowNs - chunkStartNs), MIN_RESPONSE_TIMEOUT_NS, MAX_RESPONSE_TIMEOUT_NS);
+            chunkStartNs = nowNs;
             backgroundExecutor.execute(() -> {
                 archive.appendEncoded(response.entries());
                 loop.execute(this::requestChunk);
@@ -84,7 +95,7 @@ public final class ArchiveCopier {
             completion.complete(null);
             return;
         }
-        responseTimeout = loop.schedule(RESPONSE_TIMEOUT_NS, () -> {
+        responseTimeout = loop.schedule(responseTimeoutNs, () -> {
             sourceIndex++;
             requestChunk();
         });
@@ -92,7 +103,7 @@ public final class ArchiveCopier {
         if (!sources.isEmpty()) {
             peers.sendMessage(
                     sources.get(Math.floorMod(sourceIndex, sources.size())),
-                    new ArchiveRequest(archive.getLastVersion()));
+                    new ArchiveRequest(archive.getLastVersion(), targetVersion));
         }
     }
 }

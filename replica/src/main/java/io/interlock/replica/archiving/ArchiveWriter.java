@@ -72,6 +72,19 @@ public final class ArchiveWriter implements RecordLookup {
         }
     }
 
+    /**
+     * Removes what the previous incarnation stored beyond {@code restore}. An archive can be ahead
+     * of the recovered log, and would otherwise skip the new entries that reuse those versions. Blocks.
+     */
+    public void removeReplacedEntries(RestorePoint restore) {
+        if (restore.replacesEntriesOf(archive)) {
+            history.removeItemsFrom(restore.firstVersion());
+            history.sync();
+            archive.removeEntriesFrom(restore.firstVersion());
+            archive.sync();
+        }
+    }
+
     public long getWrittenVersion() {
         return writtenVersion;
     }

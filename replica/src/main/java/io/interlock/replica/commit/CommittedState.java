@@ -7,6 +7,8 @@ import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.UserDirectory;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.CommitListener;
@@ -15,9 +17,11 @@ import io.interlock.replica.archiving.ArchiveCopier;
 import io.interlock.replica.archiving.ArchiveWriter;
 import io.interlock.replica.archiving.RecordLookup;
 import io.interlock.replica.archiving.RecordOverlay;
+import io.interlock.replica.archiving.RestorePoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state after all committed entries, with the archive that belongs to it. Used on the state thread. */
@@ -30,6 +34,7 @@ public final class CommittedState {
 
     private InterlockState state = new InterlockState(models);
     private long archivedVersion;
+    private List<RestorePoint> restores = new ArrayList<>();
     private volatile UserDirectory publishedUsers = state.getUserDirectory();
     private volatile @Nullable GridModel publishedModel;
 
@@ -70,8 +75,22 @@ public final class CommittedState {
         return publishedModel;
     }
 
-    /** Applies an entry that was committed with the term {@code appendTerm}. */
-    public void applyEntry(EncodedEntry encoded, long appendTerm) {
+    /** Applies one payload that was committed with {@code appendTerm}. {@code verifier} sees each entry first. */
+    public void applyBatch(List<EncodedEntry> entries, long appendTerm, Consumer<LogEntry> verifier) {
+        for (EncodedEntry encoded : entries) {
+            if (encoded.entry().content() instanceof EntryContent.Restore restore) {
+                restores.add(
+                        new RestorePoint(state.getVersion() + 1, encoded.entry().predecessorVersion() + 1, restore));
+                archiveWriter.removeReplacedEntries(restores.getLast());
+            }
+        }
+        for (EncodedEntry encoded : entries) {
+            verifier.accept(encoded.entry());
+            applyEntry(encoded, appendTerm);
+        }
+    }
+
+    private void applyEntry(EncodedEntry encoded, long appendTerm) {
         Effects effects = state.applyEntry(encoded.entry(), appendTerm);
         if (!effects.applied()) {
             return;
@@ -95,9 +114,10 @@ public final class CommittedState {
     public CompletableFuture<byte[]> takeSnapshot() {
         InterlockState copy = state.copy();
         long copyArchivedVersion = archivedVersion;
+        List<RestorePoint> copyRestores = List.copyOf(restores);
         return CompletableFuture.supplyAsync(
                 () -> {
-                    ReplicaSnapshot snapshot = ReplicaSnapshot.captureState(copy, copyArchivedVersion);
+                    ReplicaSnapshot snapshot = ReplicaSnapshot.captureState(copy, copyArchivedVersion, copyRestores);
                     archiveWriter.writeBacklog();
                     environment.history().offerCheckpoint(copy.getVersion(), copy.getLogTimeMs(), snapshot.state());
                     syncStores();
@@ -109,12 +129,14 @@ public final class CommittedState {
     /** Replaces the state, once {@code copier} has completed the archive up to the snapshot. */
     public CompletableFuture<Void> installSnapshot(byte[] bytes, ArchiveCopier copier) {
         ReplicaSnapshot snapshot = BinaryCodec.decode(bytes, ReplicaSnapshot.class);
+        snapshot.restores().forEach(archiveWriter::removeReplacedEntries);
         return copier.copyArchive(snapshot.archivedVersion())
                 .thenApplyAsync(ignored -> loadSnapshot(snapshot), environment.backgroundExecutor())
                 .thenAcceptAsync(
                         restored -> {
                             state = restored;
                             archivedVersion = snapshot.archivedVersion();
+                            restores = new ArrayList<>(snapshot.restores());
                             publishHandles();
                             listeners.forEach(listener -> listener.onSnapshotInstalled(restored.getVersion()));
                         },

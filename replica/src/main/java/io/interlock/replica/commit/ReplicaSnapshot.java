@@ -8,16 +8,19 @@ import io.interlock.core.state.StateSnapshot;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
+import io.interlock.replica.archiving.RestorePoint;
+import java.util.List;
 
 /**
  * The stored form of a snapshot of the replicated log.
  *
  * @param archivedVersion the network version of the last archive entry, which a replica needs beside the state
+ * @param restores every restore so far, by which an archive of a replaced history is recognized
  * @param state the encoded {@link StateSnapshot}
  */
-public record ReplicaSnapshot(long archivedVersion, byte[] state) {
-    static ReplicaSnapshot captureState(InterlockState state, long archivedVersion) {
-        return new ReplicaSnapshot(archivedVersion, BinaryCodec.encode(state.createSnapshot()));
+public record ReplicaSnapshot(long archivedVersion, List<RestorePoint> restores, byte[] state) {
+    static ReplicaSnapshot captureState(InterlockState state, long archivedVersion, List<RestorePoint> restores) {
+        return new ReplicaSnapshot(archivedVersion, restores, BinaryCodec.encode(state.createSnapshot()));
     }
 
     /** Validates {@code bootstrap} and returns the snapshot from which every replica of the new cluster starts. */
@@ -26,7 +29,7 @@ public record ReplicaSnapshot(long archivedVersion, byte[] state) {
         Decider decider = new Decider(state, 0, ArchiveLookup.EMPTY, (entry, effects) -> {});
         decider.startTerm(0, wallTimeMs, true);
         decider.decideBootstrap(bootstrap);
-        return BinaryCodec.encode(captureState(state, 0));
+        return BinaryCodec.encode(captureState(state, 0, List.of()));
     }
 
     public InterlockState restoreState(ModelCache models) {

@@ -32,8 +32,8 @@ public sealed interface PeerMessage {
     /** Reports the log time of {@code term} at an instant after {@code request} arrived. */
     record ClockResponse(ClockRequest request, long term, long logTimeMs) implements PeerMessage {}
 
-    /** Asks for the archive entries that follow {@code afterVersion}. */
-    record ArchiveRequest(long afterVersion) implements PeerMessage {}
+    /** Asks for the archive entries that follow {@code afterVersion}, up to {@code lastVersion}. */
+    record ArchiveRequest(long afterVersion, long lastVersion) implements PeerMessage {}
 
     /** Carries the first encoded archive entries after {@code afterVersion}. */
     record ArchiveResponse(long afterVersion, List<byte[]> entries) implements PeerMessage {}

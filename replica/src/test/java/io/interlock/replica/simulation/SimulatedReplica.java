@@ -45,6 +45,7 @@ public final class SimulatedReplica {
     private SimulatedProcess process;
     private ReplicaEnvironment environment;
     private ReplicaService service;
+    private long decisionDurationMs;
 
     SimulatedReplica(SimulatedWorld world, String id, Map<String, String> peerAddresses, List<LogObserver> observers) {
         this.world = world;
@@ -87,6 +88,11 @@ public final class SimulatedReplica {
         return (long) meterRegistry.get(counterName).counter().count();
     }
 
+    /** Sets the time that passes on each read of the wall clock, which the leader reads once for each input. */
+    public void setDecisionDurationMs(long durationMs) {
+        decisionDurationMs = durationMs;
+    }
+
     public boolean isReady() {
         return process.isAlive() && service.getStatus().ready();
     }
@@ -118,7 +124,10 @@ public final class SimulatedReplica {
                 new ObservedLog(process, log, observers),
                 new Archive(archiveStore),
                 new History(historyStore, Duration.ofHours(1)),
-                () -> Instant.ofEpochMilli(wallOffsetMs).plusNanos(world.getTimeNs()),
+                () -> {
+                    process.advanceClock(Duration.ofMillis(decisionDurationMs).toNanos());
+                    return Instant.ofEpochMilli(wallOffsetMs).plusNanos(world.getTimeNs());
+                },
                 random,
                 meterRegistry,
                 (message, cause) -> world.schedule(0, () -> {

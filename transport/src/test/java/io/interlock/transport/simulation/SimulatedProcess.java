@@ -14,7 +14,7 @@ import java.util.Set;
 public final class SimulatedProcess implements EventLoop {
     private final SimulatedWorld world;
     private final String host;
-    private final long clockOriginNs;
+    private long clockOriginNs;
     private final Queue<Runnable> readyTasks = new ArrayDeque<>();
     final Set<SimulatedConnection> connections = new LinkedHashSet<>();
 
@@ -38,6 +38,11 @@ public final class SimulatedProcess implements EventLoop {
     /** Returns a network whose connections prove {@code identity}; null stands for a network without TLS. */
     public Network createNetwork(Identity identity) {
         return new SimulatedNetwork(world, this, identity);
+    }
+
+    /** Advances the clock of this process alone, as if the running task had computed for {@code durationNs}. */
+    public void advanceClock(long durationNs) {
+        clockOriginNs += durationNs;
     }
 
     /** Stops running tasks while the clock advances, as SIGSTOP does. */

@@ -1,0 +1,57 @@
+package io.interlock.replica.archiving;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.archive.Archive;
+import io.interlock.archive.ArchiveEntry;
+import io.interlock.archive.store.MemoryStore;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.replica.peer.PeerMessage;
+import io.interlock.replica.peer.PeerMessage.ArchiveRequest;
+import io.interlock.replica.peer.PeerMessage.ArchiveResponse;
+import io.interlock.transport.simulation.SimulatedProcess;
+import io.interlock.transport.simulation.SimulatedWorld;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ArchiveCopierTest {
+    private static final long CHUNK_TRANSFER_NS = SECONDS.toNanos(2);
+    private static final int CHUNK_COUNT = 10;
+
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private final SimulatedProcess process = world.startProcess("host");
+    private final Archive sourceArchive = new Archive(new MemoryStore());
+    private final Archive targetArchive = new Archive(new MemoryStore());
+    private final ArchiveCopier source =
+            new ArchiveCopier(process, process, sourceArchive, this::sendResponse, List::of);
+    private final ArchiveCopier target = new ArchiveCopier(
+            process,
+            process,
+            targetArchive,
+            (replicaId, message) -> source.handleRequest("target", (ArchiveRequest) message),
+            () -> List.of("source"));
+    private long linkBusyUntilNs;
+
+    @Test
+    void copiesExactlyTheRequestedEntriesOverALinkThatIsSlowerThanTheTimeout() {
+        EntryContent.Restore padding = new EntryContent.Restore(1, "x".repeat(1 << 20));
+        sourceArchive.append(LongStream.rangeClosed(1, CHUNK_COUNT + 1)
+                .mapToObj(version ->
+                        new ArchiveEntry(version, 0, null, List.of(), version < CHUNK_COUNT ? padding : null))
+                .toList());
+
+        CompletableFuture<Void> copy = target.copyArchive(CHUNK_COUNT);
+
+        assertThat(world.runUntil(copy::isDone, 2 * CHUNK_COUNT * CHUNK_TRANSFER_NS))
+                .isTrue();
+        assertThat(targetArchive.getLastVersion()).isEqualTo(CHUNK_COUNT);
+    }
+
+    private void sendResponse(String unusedReplicaId, PeerMessage message) {
+        linkBusyUntilNs = Math.max(linkBusyUntilNs, world.getTimeNs()) + CHUNK_TRANSFER_NS;
+        process.schedule(linkBusyUntilNs - world.getTimeNs(), () -> target.handleResponse((ArchiveResponse) message));
+    }
+}
