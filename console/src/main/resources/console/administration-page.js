@@ -1,6 +1,7 @@
-// Proposals that await a second administrator, sensors out of service, and users with their areas.
+// Proposals that await a second administrator, sensors out of service, rule modes, and users with their areas.
 
 import { encodePath, getResource, submitRequest } from "./api.js";
+import { describeAction } from "./change-texts.js";
 import { createCountdown } from "./countdown.js";
 import { JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
 import { createBadge, createButton, createElement, formatConstant, showNotification } from "./dom.js";
@@ -40,7 +41,7 @@ function editUser(account) {
 
 function createChangeActions(change, user) {
   const path = encodePath`/v1/changes/${change.id}`;
-  const subject = JSON.stringify(change.action);
+  const subject = describeAction(change.action);
   return createElement(
     "div",
     { class: "actions" },
@@ -52,10 +53,26 @@ function createChangeActions(change, user) {
   );
 }
 
+async function loadRuleModes() {
+  const { modes, stations, devices } = await getResource("/v1/rules");
+  const scopes = [
+    ["the grid", modes],
+    ...Object.entries(stations).map(([station, settings]) => [`station ${getStationName(station)}`, settings]),
+    ...Object.entries(devices).map(([device, settings]) => [`device ${device}`, settings]),
+  ];
+  return scopes.flatMap(([scope, settings]) => Object.entries(settings).map(([rule, mode]) => ({ rule, mode, scope })));
+}
+
+const RULE_COLUMNS = {
+  Rule: (setting) => formatConstant(setting.rule),
+  Mode: (setting) => createBadge(setting.mode),
+  For: (setting) => setting.scope,
+};
+
 export function createAdministrationPage({ user }) {
   const isAdministrator = user.roles.includes("ADMINISTRATOR");
   const changeColumns = {
-    Change: (change) => createElement("code", {}, JSON.stringify(change.action)),
+    Change: (change) => describeAction(change.action),
     "Proposed by": (change) => change.proposedBy,
     Justification: (change) => change.justification,
     "Expires in": (change) => createCountdown(change.expiresAtLogTimeMs),
@@ -80,6 +97,7 @@ export function createAdministrationPage({ user }) {
   return createTablePage("change", [
     createLiveTable("Proposed changes", changeColumns, () => getResource("/v1/changes")),
     createLiveTable("Sensors out of service", outageColumns, () => getResource("/v1/sensor-outages")),
+    createLiveTable("Configured rule modes", RULE_COLUMNS, loadRuleModes),
     createLiveTable("Users", userColumns, () => getResource("/v1/users")),
   ]);
 }

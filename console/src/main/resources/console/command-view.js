@@ -15,11 +15,7 @@ function createPreview({ preview, previewError }) {
   return [
     createElement("p", { class: "preview" }, "Would be ", createBadge(preview.outcome)),
     createReasons(preview),
-    createElement(
-      "p",
-      { class: "muted" },
-      `Sections that would change color (shown as a halo): ${colorChanges.length}`,
-    ),
+    createElement("p", { class: "muted" }, `Sections that would change color: ${colorChanges.length || "none"}`),
     loadsLost.length > 0 &&
       createElement(
         "p",

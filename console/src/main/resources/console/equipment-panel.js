@@ -23,13 +23,15 @@ import { getStationName } from "./station-names.js";
 const PLANNED_KINDS = ["LINE", "TRANSFORMER", "BUSBAR"];
 
 const element = createElement("aside");
+let currentUser = null;
 let selected = null;
 let flow = null;
 let stationState = null;
 let onHighlightChange = () => {};
 
 /** Returns the panel for a new station page. `listener` gets what that page's diagram must highlight. */
-export function attachPanel(listener) {
+export function attachPanel(user, listener) {
+  currentUser = user;
   onHighlightChange = listener;
   updatePanel(null);
   return element;
@@ -62,6 +64,13 @@ function renderPanel() {
   if (selected) {
     updateChildren(
       element,
+      stationState !== null &&
+        !isLocal &&
+        createElement(
+          "p",
+          { class: "note remote-selection" },
+          `The selection is at ${getStationName(selected.station)}, not at the station shown.`,
+        ),
       createHeading(),
       isLocal && createLiveState(),
       flow && [createActionChoice(), createCommandView(flow)],
@@ -128,7 +137,7 @@ function createLiveState() {
           "div",
           { class: "reason", "data-key": tag.id },
           createElement("p", {}, createBadge(tag.kind), ` ${tag.note} (${tag.owners.join(", ")})`),
-          createTagActions(tag),
+          createTagActions(tag, currentUser),
         ),
       ),
   ];

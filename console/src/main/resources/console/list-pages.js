@@ -81,18 +81,19 @@ function getTagTarget(tag) {
   return tag.device ?? tag.line ?? tag.node;
 }
 
-export function createTagActions(tag) {
+export function createTagActions(tag, user) {
   const path = encodePath`/v1/tags/${tag.id}`;
   const subject = `${formatConstant(tag.kind)} on ${getTagTarget(tag)}`;
   return createElement(
     "div",
     { class: "actions" },
-    createConfirmedButton("Join", subject, () => submitRequest("POST", `${path}/join`)),
-    createConfirmedButton("Remove", subject, () => submitRequest("DELETE", path)),
+    tag.owners.includes(user.name)
+      ? createConfirmedButton("Remove", subject, () => submitRequest("DELETE", path))
+      : createConfirmedButton("Join", subject, () => submitRequest("POST", `${path}/join`)),
   );
 }
 
-export function createTagsPage() {
+export function createTagsPage({ user }) {
   const columns = {
     Kind: (tag) => createBadge(tag.kind),
     On: getTagTarget,
@@ -105,7 +106,7 @@ export function createTagsPage() {
     Owners: (tag) => tag.owners.join(", "),
     Note: (tag) => tag.note,
     Added: (tag) => new Date(tag.addedAtWallTimeMs).toLocaleString(),
-    "": createTagActions,
+    "": (tag) => createTagActions(tag, user),
   };
   return createTablePage("tag", [
     createLiveTable("Safety tags and portable earths", columns, () => getResource("/v1/tags")),

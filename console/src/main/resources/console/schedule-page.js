@@ -28,7 +28,7 @@ const stepTable = createLiveTable(
     Step: (row) => row.number,
     ...COMMAND_COLUMNS,
     Note: (row) => [row.synchronize && "Synchronize. ", row.note],
-    Study: (row) => [createBadge(row.outcome), createReasons(row)],
+    Study: (row) => [createBadge(row.needsOverride ? "NEEDS_OVERRIDE" : row.outcome), createReasons(row)],
     Progress: (row) =>
       row.number <= study.completedCount + 1 && createBadge(row.number > study.completedCount ? "NEXT" : "COMPLETED"),
   },
@@ -45,6 +45,16 @@ async function checkSchedule(title, content) {
   setStudy({ title, plan: null, report: await callApi("POST", "/v1/schedules", content) });
 }
 
+function createConclusion({ safe, executable, steps }) {
+  if (safe) {
+    return createBadge("SAFE");
+  }
+  const overrideNumbers = steps.filter((step) => step.needsOverride).map((step) => step.number);
+  return executable
+    ? [createBadge("NEEDS_OVERRIDE"), ` for step ${overrideNumbers.join(", ")}`]
+    : [createBadge("UNSAFE"), ` from step ${steps.length}; later steps were not studied`];
+}
+
 function setStudy(newStudy) {
   study = { ...newStudy, completedCount: 0 };
   const { title, plan, report } = study;
@@ -55,8 +65,7 @@ function setStudy(newStudy) {
       ? createElement(
           "p",
           { class: "study" },
-          createBadge(report.safe ? "SAFE" : "UNSAFE"),
-          !report.safe && ` from step ${report.firstUnsafeStep}; later steps were not studied`,
+          createConclusion(report),
           createElement("small", {}, ` at version ${report.networkVersion}`),
         )
       : createElement("p", { class: "note" }, plan.obstacle ?? "The goal is already reached."),
@@ -66,7 +75,7 @@ function setStudy(newStudy) {
 }
 
 function startNextStep() {
-  const step = study.report?.safe && study.report.steps[study.completedCount]?.step;
+  const step = study.report?.executable && study.report.steps[study.completedCount]?.step;
   flow = step
     ? new CommandFlow({ device: step.device, action: step.action, synchronize: step.synchronize }, renderStep)
     : null;
@@ -93,7 +102,9 @@ function renderStep() {
       createElement(
         "p",
         { class: "muted" },
-        study?.report?.safe ? "All steps are completed." : "A schedule can be run once its study is safe.",
+        study?.report?.executable
+          ? "All steps are completed."
+          : "A schedule can be run once each step is safe or can be overridden.",
       ),
     );
   }

@@ -20,7 +20,7 @@ function createLegend() {
   );
 }
 
-export function createStationPage({ parameters }) {
+export function createStationPage({ user, parameters }) {
   const station = parameters.get("id") ?? "";
   const title = createElement("div", { class: "title" });
   const canvas = createElement("div", { class: "canvas" });
@@ -45,7 +45,7 @@ export function createStationPage({ parameters }) {
     { class: "split-page" },
     toolbar,
     canvas,
-    attachPanel((highlight) => diagram?.showSelection(highlight)),
+    attachPanel(user, (highlight) => diagram?.showSelection(highlight)),
   );
 
   async function loadDiagram() {

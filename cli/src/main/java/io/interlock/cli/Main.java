@@ -10,7 +10,9 @@ import org.slf4j.LoggerFactory;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point of the {@code interlock} command. */
 @Command(
@@ -36,7 +38,7 @@ public final class Main {
             }
         });
         ChildProcess.exitWithParent();
-        System.exit(createCommandLine(arguments).execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
     }
 
     /** Builds only the subcommand that {@code arguments} names, if any, because each one adds start-up time. */
@@ -54,11 +56,21 @@ public final class Main {
                 .addSubcommand(new AutoComplete.GenerateCompletion())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setParameterExceptionHandler((error, ignored) -> reportUsageError(error))
                 .setExecutionExceptionHandler((error, command, parseResult) -> reportError(error, command));
     }
 
     private static String getCommandName(ServiceLoader.Provider<Subcommand> provider) {
         return provider.type().getAnnotation(Command.class).name();
+    }
+
+    /** Omits the full usage text, which would scroll the error out of view. */
+    private static int reportUsageError(ParameterException error) {
+        CommandLine command = error.getCommandLine();
+        command.getErr().println("error: " + error.getMessage());
+        UnmatchedArgumentException.printSuggestions(error, command.getErr());
+        command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        return CommandLine.ExitCode.USAGE;
     }
 
     private static int reportError(Exception error, CommandLine command) {

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The operating API for one user. Commands and dispatches take the caller's {@code requestId}, so that the caller can
@@ -90,17 +91,31 @@ public final class Session {
 
     /** Polls a dispatched permit until it is COMPLETED, FAILED or IN_DOUBT. */
     public CompletableFuture<Permit> awaitFieldResult(String permitId) {
-        return pollPermit(permitId, MIN_POLL_DELAY_MS);
+        return pollWhile(
+                () -> getPermit(permitId), permit -> permit.state() == PermitState.DISPATCHED, MIN_POLL_DELAY_MS);
     }
 
-    private CompletableFuture<Permit> pollPermit(String permitId, long delayMs) {
+    /** Completes when the override no longer awaits approval: with true if it is approved, and false if it has ended. */
+    public CompletableFuture<Boolean> awaitOverrideReview(String overrideId) {
+        return pollWhile(
+                        () -> listOverrides()
+                                .thenApply(overrides -> overrides.stream()
+                                        .filter(override -> override.id().equals(overrideId))
+                                        .map(RuleOverride::state)
+                                        .toList()),
+                        states -> states.contains(RuleOverride.State.REQUESTED),
+                        MIN_POLL_DELAY_MS)
+                .thenApply(states -> states.contains(RuleOverride.State.APPROVED));
+    }
+
+    private static <T> CompletableFuture<T> pollWhile(
+            Supplier<CompletableFuture<T>> request, Predicate<T> isPending, long delayMs) {
         return CompletableFuture.supplyAsync(
-                        () -> permitId,
-                        CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run))
-                .thenCompose(this::getPermit)
-                .thenCompose(permit -> permit.state() == PermitState.DISPATCHED
-                        ? pollPermit(permitId, Math.min(2 * delayMs, MAX_POLL_DELAY_MS))
-                        : CompletableFuture.completedFuture(permit));
+                        request, CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run))
+                .thenCompose(reply -> reply)
+                .thenCompose(value -> isPending.test(value)
+                        ? pollWhile(request, isPending, Math.min(2 * delayMs, MAX_POLL_DELAY_MS))
+                        : CompletableFuture.completedFuture(value));
     }
 
     public CompletableFuture<List<Permit>> listOutstandingPermits() {

@@ -104,7 +104,8 @@ public final class StateMachineTimings {
     private void timeSchedules() {
         List<ScheduleStep> steps = new ArrayList<>();
         while (steps.size() < SCHEDULE_STEP_COUNT) {
-            List<ScheduleStep> isolation = planRandomLine().steps();
+            Plan plan = planRandomLine();
+            List<ScheduleStep> isolation = plan.overrides().isEmpty() ? plan.steps() : List.of();
             steps.addAll(isolation);
             isolation
                     .reversed()

@@ -20,7 +20,7 @@ public final class ChangesCommand extends ClientCommand {
                         .addColumn("CHANGE", AdminChange::id)
                         .addColumn("PROPOSED BY", AdminChange::proposedBy)
                         .addColumn("JUSTIFICATION", AdminChange::justification)
-                        .addColumn("ACTION", AdminChange::action));
+                        .addColumn("ACTION", change -> AdminActionTexts.describeAction(change.action())));
     }
 
     @Command(name = "approve", description = "Approve and apply another administrator's proposal.")

@@ -105,6 +105,13 @@ abstract class ClientCommand implements Subcommand {
         return isPositive ? ExitCode.OK : EXIT_NEGATIVE_RESULT;
     }
 
+    /** Prints the user's next step, unless the output is JSON. */
+    final void printHint(String line) {
+        if (!json) {
+            printDiagnostic(line);
+        }
+    }
+
     final void printDiagnostic(String line) {
         spec.commandLine().getErr().println(replaceControlCharacters(line));
     }

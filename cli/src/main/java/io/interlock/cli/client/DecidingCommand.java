@@ -7,6 +7,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.rules.Reason;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,11 @@ abstract class DecidingCommand extends ClientCommand {
             Decision decision = request.apply(session).join();
             int decisionCode =
                     printResult(decision, TextFormats::formatDecision, decision.outcome() != Outcome.REFUSED);
+            if (decision.outcome() == Outcome.REFUSED
+                    && decision.reasons().stream().allMatch(Reason::allowsOverride)) {
+                printHint("To override it: interlock override request " + decision.decisionId()
+                        + " --justification TEXT");
+            }
             if (!waitForField || decision.outcome() != Outcome.DISPATCHED) {
                 return decisionCode;
             }

@@ -7,6 +7,7 @@ import io.interlock.cli.Subcommand;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
 import io.interlock.core.schedule.ScheduleStep;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -41,8 +42,12 @@ public final class PlanCommand extends ClientCommand {
 
     private static Stream<String> formatPlan(Plan plan) {
         String headline = plan.feasible()
-                ? "Plan of %d steps, safe at version %d".formatted(plan.steps().size(), plan.networkVersion())
-                : "No plan: " + plan.obstacle();
+                ? "Plan of %d steps, %s at version %d"
+                        .formatted(
+                                plan.steps().size(),
+                                plan.overrides().isEmpty() ? "safe" : "possible only with overrides",
+                                plan.networkVersion())
+                : "No plan:" + (plan.reasons().isEmpty() ? " " + plan.obstacle() : "");
         Stream<String> steps = IntStream.range(0, plan.steps().size()).mapToObj(index -> {
             ScheduleStep step = plan.steps().get(index);
             return "%3d. %-5s %s%s  %s"
@@ -53,6 +58,10 @@ public final class PlanCommand extends ClientCommand {
                             step.synchronize() ? " (synchronize)" : "",
                             requireNonNullElse(step.note(), ""));
         });
-        return Stream.concat(TextFormats.formatVerdict(headline, plan.reasons(), plan.notes()), steps);
+        Stream<String> overrides = plan.overrides().stream()
+                .flatMap(override -> TextFormats.formatVerdict(
+                        "Step " + override.step() + " needs an override:", override.reasons(), List.of()));
+        return Stream.concat(
+                TextFormats.formatVerdict(headline, plan.reasons(), plan.notes()), Stream.concat(steps, overrides));
     }
 }

@@ -8,6 +8,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
+import io.interlock.core.rules.Reason;
 import io.interlock.core.schedule.Schedule;
 import io.interlock.core.schedule.ScheduleReport;
 import io.interlock.core.schedule.ScheduleStep;
@@ -51,24 +52,65 @@ public final class ScheduleCommand extends ClientCommand {
     @Command(
             name = "run",
             description = "Check the schedule, then dispatch each step after the previous one has completed.")
-    int runSchedule(@Parameters(paramLabel = "FILE") Path file) {
+    int runSchedule(
+            @Parameters(paramLabel = "FILE") Path file,
+            @Option(
+                            names = "--override-justification",
+                            paramLabel = "TEXT",
+                            description =
+                                    "Request an override for each step that needs one, and wait for a second user's approval.")
+                    @Nullable
+                    String justification) {
         Schedule schedule = readSchedule(file);
         return runWithSession(session -> {
             ScheduleReport report = session.checkSchedule(schedule).join();
-            int exitCode = report.safe() ? ExitCode.OK : printReport(report);
-            for (int index = 0;
-                    exitCode == ExitCode.OK && index < schedule.steps().size();
-                    index++) {
-                exitCode = runStep(session, firstStep + index, schedule.steps().get(index));
+            if (!report.executable() || (!report.safe() && justification == null)) {
+                return printReport(report);
             }
-            return exitCode;
+            for (ScheduleReport.StepResult result : report.steps()) {
+                int exitCode = runStep(
+                        session,
+                        firstStep - 1 + result.number(),
+                        result.step(),
+                        result.needsOverride() ? justification : null);
+                if (exitCode != ExitCode.OK) {
+                    return exitCode;
+                }
+            }
+            return ExitCode.OK;
         });
     }
 
-    private int runStep(Session session, int number, ScheduleStep step) {
-        Decision decision = session.submitCommand(new Request.Command(
-                        UUID.randomUUID().toString(), step.device(), step.action(), step.synchronize(), null, true))
+    private static Decision submitStep(Session session, ScheduleStep step, @Nullable String overrideId) {
+        return session.submitCommand(new Request.Command(
+                        UUID.randomUUID().toString(),
+                        step.device(),
+                        step.action(),
+                        step.synchronize(),
+                        overrideId,
+                        true))
                 .join();
+    }
+
+    /** Returns the id of a new override of {@code refusal}, once it is approved or has ended. */
+    private String obtainOverride(Session session, int number, Decision refusal, String justification) {
+        String overrideId = session.requestOverride(refusal.decisionId(), justification)
+                .join()
+                .id();
+        TextFormats.formatVerdict("Step " + number + " needs an override:", refusal.reasons(), List.of())
+                .forEach(this::printDiagnostic);
+        printDiagnostic("Waiting for a second user to run: interlock override approve " + overrideId);
+        session.awaitOverrideReview(overrideId).join();
+        return overrideId;
+    }
+
+    private int runStep(Session session, int number, ScheduleStep step, @Nullable String justification) {
+        Decision firstDecision = submitStep(session, step, null);
+        Decision decision = justification != null
+                        && firstDecision.permit() == null
+                        && firstDecision.reasons().stream().allMatch(Reason::allowsOverride)
+                ? submitStep(session, step, obtainOverride(session, number, firstDecision, justification))
+                : firstDecision;
         if (decision.permit() == null) {
             return printResult(
                     new ExecutedStep(number, decision, null),
@@ -92,11 +134,14 @@ public final class ScheduleCommand extends ClientCommand {
                                         firstStep - 1 + result.number(),
                                         result.step().action(),
                                         result.step().device(),
-                                        result.outcome()),
+                                        result.needsOverride() ? "NEEDS OVERRIDE" : result.outcome()),
                         result.reasons(),
                         List.of()));
-        String conclusion = "The schedule is %s at version %d."
-                .formatted(report.safe() ? "safe" : "UNSAFE", report.networkVersion());
+        String conclusion = report.executable() && !report.safe()
+                ? "The schedule needs overrides at version %d. Run it with --override-justification."
+                        .formatted(report.networkVersion())
+                : "The schedule is %s at version %d."
+                        .formatted(report.safe() ? "safe" : "UNSAFE", report.networkVersion());
         return printResult(report, ignored -> Stream.concat(stepLines, Stream.of(conclusion)), report.safe());
     }
 

@@ -48,7 +48,8 @@ final class TextFormats {
     }
 
     static Stream<String> formatChange(AdminChange change) {
-        String headline = "Change %s is %s: %s".formatted(change.id(), change.state(), change.action());
+        String headline = "Change %s is %s: %s"
+                .formatted(change.id(), change.state(), AdminActionTexts.describeAction(change.action()));
         return change.state() == AdminChange.State.PROPOSED
                 ? Stream.of(
                         headline, "A second administrator applies it with: interlock changes approve " + change.id())

@@ -126,7 +126,7 @@ public final class CommandChecker {
                         ReasonCode.DEVICE_RESERVED,
                         RuleMode.LOCKED,
                         Certainty.CERTAIN,
-                        texts.formatRefusal(movement, "", finding),
+                        texts.formatRefusal(movement, ReasonCode.DEVICE_RESERVED, "", finding),
                         List.of(),
                         List.of(),
                         texts.createConflict(permit),
@@ -137,7 +137,9 @@ public final class CommandChecker {
         Reading reading = state.getReading(device);
         if (reading == (movement.isClose() ? Reading.CLOSED : Reading.OPEN)) {
             String finding = MessageTemplate.ALREADY_IN_POSITION.formatText(Map.of());
-            return Reason.of(ReasonCode.ALREADY_IN_POSITION, texts.formatRefusal(movement, "", finding));
+            return Reason.of(
+                    ReasonCode.ALREADY_IN_POSITION,
+                    texts.formatRefusal(movement, ReasonCode.ALREADY_IN_POSITION, "", finding));
         }
         if (reading.isUnknown() && !movement.isLoadBreakingOpen()) {
             String finding = MessageTemplate.POSITION_UNKNOWN.formatText(Map.of("cause", texts.describeCause(device)));
@@ -145,7 +147,7 @@ public final class CommandChecker {
                     ReasonCode.POSITION_UNKNOWN,
                     RuleMode.LOCKED,
                     Certainty.CERTAIN,
-                    texts.formatRefusal(movement, "", finding),
+                    texts.formatRefusal(movement, ReasonCode.POSITION_UNKNOWN, "", finding),
                     List.of(),
                     List.of(texts.createUnknownDevice(device)),
                     null,

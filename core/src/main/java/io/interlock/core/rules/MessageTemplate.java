@@ -4,8 +4,9 @@ import java.util.Map;
 
 /** The texts of reasons, with stable keys and named parameters. Parameter values are inserted verbatim. */
 enum MessageTemplate {
-    REFUSAL("Cannot {command}: {finding}."),
-    CONDITIONAL_REFUSAL("Cannot {command}: {causes}, so it is possible that {finding}."),
+    REFUSAL("Cannot {command}: {finding}{remedy}."),
+    CONDITIONAL_REFUSAL(
+            "Cannot {command}: {causes}, so it is possible that {finding}; try again when that uncertainty has ended."),
 
     OPEN("open {device}"),
     CLOSE("close {device}"),

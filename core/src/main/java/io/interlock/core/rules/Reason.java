@@ -31,6 +31,11 @@ public record Reason(
                 code, RuleMode.LOCKED, Certainty.CERTAIN, message, List.of(), List.of(), null, List.of(), false);
     }
 
+    /** Returns whether two users may override this reason. */
+    public boolean allowsOverride() {
+        return mode == RuleMode.OVERRIDABLE && !dependsOnUnknown;
+    }
+
     /** The list of the model, or of the tags, that holds a {@link PathElement}. */
     public enum ElementType {
         SWITCH,

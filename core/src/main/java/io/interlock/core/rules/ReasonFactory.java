@@ -163,7 +163,7 @@ final class ReasonFactory {
                 code,
                 mode,
                 dependency.certainty(),
-                texts.formatRefusal(movement, causeText, detail.text()),
+                texts.formatRefusal(movement, code, causeText, detail.text()),
                 detail.evidence().path(),
                 List.copyOf(unknownDevices),
                 conflict,

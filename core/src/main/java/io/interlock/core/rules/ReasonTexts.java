@@ -22,9 +22,17 @@ final class ReasonTexts {
     }
 
     /** Returns the sentence for {@code finding}. {@code causes} is empty if the finding is certain. */
-    String formatRefusal(Movement movement, String causes, String finding) {
+    String formatRefusal(Movement movement, ReasonCode code, String causes, String finding) {
         MessageTemplate template = causes.isEmpty() ? MessageTemplate.REFUSAL : MessageTemplate.CONDITIONAL_REFUSAL;
-        return template.formatText(Map.of("command", describeCommand(movement), "causes", causes, "finding", finding));
+        return template.formatText(Map.of(
+                "command",
+                describeCommand(movement),
+                "causes",
+                causes,
+                "finding",
+                finding,
+                "remedy",
+                Remedies.getClause(code)));
     }
 
     /** Fills a template about {@code permit}. {@code rule} is the code that the permit is involved in. */

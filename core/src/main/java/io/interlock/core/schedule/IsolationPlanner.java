@@ -2,12 +2,22 @@ package io.interlock.core.schedule;
 
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.rules.ReasonCode;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Plans the isolation and earthing of equipment: breakers first, then disconnectors, then earthing switches. */
 final class IsolationPlanner {
+    /** What isolation may override, in order of preference. It never includes a rule that is locked by default. */
+    private static final List<Set<ReasonCode>> ISOLATION_OVERRIDES = List.of(
+            Set.of(ReasonCode.LOAD_INTERRUPTION, ReasonCode.NETWORK_SPLIT),
+            Set.of(ReasonCode.LOAD_INTERRUPTION, ReasonCode.NETWORK_SPLIT, ReasonCode.DISCONNECTOR_CHARGING));
+
+    private static final List<Set<ReasonCode>> EARTHING_OVERRIDES = List.of(Set.of(ReasonCode.EARTH_BOUNDARY_LOAD));
+
     private final PlanBuilder plan;
     private final NodeGraph graph;
     private final GridModel model;
@@ -31,17 +41,32 @@ final class IsolationPlanner {
                         + ", and an open breaker is not isolation.");
             }
         }
-        return isolateZone(zone) && earthEquipment();
+        return plan.tryAlternatives(
+                        () -> plan.tryWithOverrides(ISOLATION_OVERRIDES, () -> isolateZone(zone)),
+                        () -> plan.tryWithOverrides(ISOLATION_OVERRIDES, () -> isolateSharedZone(zone)))
+                && plan.tryWithOverrides(EARTHING_OVERRIDES, this::earthEquipment);
     }
 
     /** Prefers breakers. Disconnectors alone may suffice where a breaker is refused, as on an unloaded busbar section. */
     private boolean isolateZone(IntSet zone) {
         return plan.tryAlternatives(
-                () -> unloadAndIsolate(zone), () -> plan.moveDevices(graph.getBoundary(zone), Action.OPEN));
+                () -> unloadAndIsolate(zone, graph.findEnclosingBreakers(equipment.intStream())),
+                () -> plan.moveDevices(graph.getBoundary(zone), Action.OPEN));
     }
 
-    private boolean unloadAndIsolate(IntSet zone) {
-        IntSet breakers = new IntLinkedOpenHashSet(graph.findEnclosingBreakers(equipment.intStream())
+    /** Unloads the whole zone, for equipment that only a breaker separates from a busbar. */
+    private boolean isolateSharedZone(IntSet zone) {
+        plan.addNote(
+                "Only a breaker separates the equipment from other circuits, so the plan takes them out of service too.");
+        return unloadAndIsolate(
+                zone,
+                IntStream.concat(
+                        graph.findEnclosingBreakers(equipment.intStream()),
+                        graph.findEnclosingBreakers(zone.intStream())));
+    }
+
+    private boolean unloadAndIsolate(IntSet zone, IntStream enclosingBreakers) {
+        IntSet breakers = new IntLinkedOpenHashSet(enclosingBreakers
                 .filter(device -> !graph.isInPosition(device, Action.OPEN))
                 .toArray());
         if (!plan.moveDevices(breakers.intStream(), Action.OPEN)

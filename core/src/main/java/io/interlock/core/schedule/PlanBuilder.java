@@ -3,16 +3,19 @@ package io.interlock.core.schedule;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.topology.Command;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * A plan under construction. A step is added only if the checker permits it after all earlier steps, so the planning
- * heuristics cannot produce an unsafe plan. A method that returns false has recorded the obstacle.
+ * A plan under construction. A step is added only if the checker permits it after all earlier steps, or refuses it only
+ * by rules that the plan may override, so the planning heuristics cannot break a locked rule. A method
+ * that returns false has recorded the obstacle.
  */
 final class PlanBuilder {
     private final long networkVersion;
@@ -21,6 +24,8 @@ final class PlanBuilder {
     private final NodeGraph graph;
     private final List<Command> commands = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
+    private final List<Plan.RequiredOverride> overrides = new ArrayList<>();
+    private Set<ReasonCode> overriddenRules = Set.of();
     private String obstacle = "";
     private List<Reason> reasons = List.of();
 
@@ -61,9 +66,10 @@ final class PlanBuilder {
         return true;
     }
 
-    /** Runs {@code sequence}, and removes its steps if it fails. */
+    /** Runs {@code sequence}, and removes its steps and notes if it fails. */
     boolean trySequence(BooleanSupplier sequence) {
         int stepCount = commands.size();
+        int noteCount = notes.size();
         if (sequence.getAsBoolean()) {
             return true;
         }
@@ -71,7 +77,20 @@ final class PlanBuilder {
             Command command = commands.removeLast();
             study.setPosition(command.device(), !command.isClose());
         }
+        overrides.removeIf(override -> override.step() > stepCount);
+        notes.subList(noteCount, notes.size()).clear();
         return false;
+    }
+
+    /** Runs {@code sequence} without an override and, until it succeeds, with overrides of each of {@code ruleSets}. */
+    boolean tryWithOverrides(List<Set<ReasonCode>> ruleSets, BooleanSupplier sequence) {
+        boolean isSuccessful = trySequence(sequence);
+        for (int index = 0; !isSuccessful && index < ruleSets.size(); index++) {
+            overriddenRules = ruleSets.get(index);
+            isSuccessful = trySequence(sequence);
+        }
+        overriddenRules = Set.of();
+        return isSuccessful;
     }
 
     /** Runs {@code fallback} if {@code preferred} fails. If both fail, the obstacle is that of {@code preferred}. */
@@ -111,14 +130,16 @@ final class PlanBuilder {
                         networkVersion,
                         true,
                         commands.stream().map(this::createStep).toList(),
+                        List.copyOf(overrides),
                         null,
                         List.of(),
                         List.copyOf(notes))
-                : new Plan(networkVersion, false, List.of(), obstacle, reasons, List.of());
+                : new Plan(networkVersion, false, List.of(), List.of(), obstacle, reasons, List.of());
     }
 
     private boolean addCommand(Command command) {
-        reasons = study.executeCommand(command);
+        List<Reason> refusals = study.executeCommand(command, this::isOverridden);
+        reasons = refusals.stream().filter(reason -> !isOverridden(reason)).toList();
         if (!reasons.isEmpty()) {
             obstacle = reasons.getFirst().message();
             return false;
@@ -128,7 +149,14 @@ final class PlanBuilder {
                     + " is uncertain, so its opening could not be confirmed.");
         }
         commands.add(command);
+        if (!refusals.isEmpty()) {
+            overrides.add(new Plan.RequiredOverride(commands.size(), refusals));
+        }
         return true;
+    }
+
+    private boolean isOverridden(Reason reason) {
+        return reason.allowsOverride() && overriddenRules.contains(reason.code());
     }
 
     private ScheduleStep createStep(Command command) {

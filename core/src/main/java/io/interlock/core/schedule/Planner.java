@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 public final class Planner {
     private Planner() {}
 
-    /** Returns a plan whose steps all pass the checker without an override, or its obstacle. {@code state} is not changed. */
+    /** Returns a plan, with overrides only if it finds none without, or its obstacle. {@code state} is not changed. */
     public static Plan createPlan(InterlockState state, PlanRequest request) {
         int node = findEquipmentNode(state.getModel(), request);
         boolean isBusbar = request.equipment() == PlanRequest.Equipment.BUSBAR;

@@ -2,6 +2,7 @@ package io.interlock.core.schedule;
 
 import io.interlock.core.model.Action;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.rules.ReasonCode;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Plans the return of equipment to service: earths off, then disconnectors, then breakers. */
@@ -51,7 +53,7 @@ final class RestorationPlanner {
         int[] enclosingBreakers =
                 graph.getBoundary(region).filter(graph::isLoadBreaking).toArray();
 
-        if (!closeSwitches(route)) {
+        if (!plan.tryWithOverrides(List.of(Set.of(ReasonCode.DISCONNECTOR_CHARGING)), () -> closeSwitches(route))) {
             return false;
         }
         for (int breaker : enclosingBreakers) {

@@ -12,7 +12,7 @@ import java.util.List;
 public final class ScheduleChecker {
     private ScheduleChecker() {}
 
-    /** Checks each step after all earlier ones, up to the first refusal. {@code state} is not changed. */
+    /** Checks each step after all earlier ones, up to the first refusal that cannot be overridden. {@code state} is not changed. */
     public static ScheduleReport checkSchedule(InterlockState state, Schedule schedule) {
         List<ScheduleStep> steps = schedule.steps();
         if (steps.isEmpty() || steps.size() > Schedule.MAX_STEP_COUNT) {
@@ -22,21 +22,28 @@ public final class ScheduleChecker {
         Study study = new Study(state);
         List<Command> commands = resolveSteps(study, steps);
         List<ScheduleReport.StepResult> results = new ArrayList<>();
+        Integer firstUnsafeStep = null;
         for (Command command : commands) {
             int number = results.size() + 1;
-            List<Reason> reasons = study.executeCommand(command);
+            List<Reason> reasons = study.executeCommand(command, Reason::allowsOverride);
+            boolean isExecutable = reasons.stream().allMatch(Reason::allowsOverride);
             String station = state.getModel().getSwitch(command.device()).station();
             results.add(new ScheduleReport.StepResult(
                     number,
                     steps.get(number - 1),
                     station,
                     reasons.isEmpty() ? Outcome.PERMITTED : Outcome.REFUSED,
-                    reasons));
-            if (!reasons.isEmpty()) {
-                return new ScheduleReport(state.getVersion(), false, number, List.copyOf(results));
+                    reasons,
+                    isExecutable && !reasons.isEmpty()));
+            if (firstUnsafeStep == null && !reasons.isEmpty()) {
+                firstUnsafeStep = number;
+            }
+            if (!isExecutable) {
+                return new ScheduleReport(state.getVersion(), false, false, firstUnsafeStep, List.copyOf(results));
             }
         }
-        return new ScheduleReport(state.getVersion(), true, null, List.copyOf(results));
+        return new ScheduleReport(
+                state.getVersion(), firstUnsafeStep == null, true, firstUnsafeStep, List.copyOf(results));
     }
 
     private static List<Command> resolveSteps(Study study, List<ScheduleStep> steps) {

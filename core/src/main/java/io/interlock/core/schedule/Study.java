@@ -7,6 +7,7 @@ import io.interlock.core.topology.Command;
 import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A copy of the live topology on which commands are checked and applied in order. Outstanding permits stay outstanding. */
 final class Study {
@@ -30,10 +31,10 @@ final class Study {
         return checker.resolveCommand(step.device(), step.action(), step.synchronize());
     }
 
-    /** Returns the reasons that refuse {@code command}, and applies it if there are none. */
-    List<Reason> executeCommand(Command command) {
+    /** Returns the reasons that refuse {@code command}, and applies it if each one {@code isOverridden}. */
+    List<Reason> executeCommand(Command command, Predicate<Reason> isOverridden) {
         List<Reason> reasons = checker.checkCommand(command).reasons();
-        if (reasons.isEmpty()) {
+        if (reasons.stream().allMatch(isOverridden)) {
             setPosition(command.device(), command.isClose());
         }
         return reasons;

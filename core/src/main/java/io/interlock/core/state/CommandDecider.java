@@ -20,6 +20,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.Remedies;
 import io.interlock.core.rules.Verdict;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
@@ -205,7 +206,7 @@ final class CommandDecider {
             if (sectionVersion > checkedVersion) {
                 String cause = model.describeSection(section) + " changed at version " + sectionVersion
                         + ", after the permit was checked at version " + checkedVersion;
-                return List.of(Reason.of(ReasonCode.SECTION_CHANGED, checker.formatRefusal(command, cause)));
+                return List.of(checker.createReason(ReasonCode.SECTION_CHANGED, command, cause));
             }
         }
         return List.of();
@@ -214,10 +215,10 @@ final class CommandDecider {
     private List<Reason> checkDeliverability(Command command) {
         return getStream(command).watermark() != null
                 ? List.of()
-                : List.of(Reason.of(
+                : List.of(checker.createReason(
                         ReasonCode.UNDELIVERABLE,
-                        checker.formatRefusal(
-                                command, "its station has never connected, so no command can be delivered")));
+                        command,
+                        "its station has never connected, so no command can be delivered"));
     }
 
     /**
@@ -255,8 +256,14 @@ final class CommandDecider {
     private static Reason explainState(Permit permit) {
         String subject = "Permit " + permit.id();
         return switch (permit.state()) {
-            case EXPIRED -> Reason.of(ReasonCode.PERMIT_EXPIRED, subject + " has expired; request a new one.");
-            case CANCELLED -> Reason.of(ReasonCode.PERMIT_CANCELLED, subject + " was cancelled; request a new one.");
+            case EXPIRED ->
+                Reason.of(
+                        ReasonCode.PERMIT_EXPIRED,
+                        subject + " has expired" + Remedies.getClause(ReasonCode.PERMIT_EXPIRED) + ".");
+            case CANCELLED ->
+                Reason.of(
+                        ReasonCode.PERMIT_CANCELLED,
+                        subject + " was cancelled" + Remedies.getClause(ReasonCode.PERMIT_CANCELLED) + ".");
             case VOIDED -> Reason.of(ReasonCode.SECTION_CHANGED, subject + " was voided. " + permit.detail());
             default -> Reason.of(ReasonCode.PERMIT_USED, subject + " was already used and is " + permit.state() + ".");
         };

@@ -23,14 +23,10 @@ final class OverrideDecider {
 
     /** Returns whether {@code reason} is one of {@code overriddenReasons}, with no further load. */
     static boolean isCovered(Reason reason, List<Reason> overriddenReasons) {
-        return isOverridable(reason)
+        return reason.allowsOverride()
                 && overriddenReasons.stream()
                         .anyMatch(overridden -> overridden.code() == reason.code()
                                 && new HashSet<>(overridden.loads()).containsAll(reason.loads()));
-    }
-
-    private static boolean isOverridable(Reason reason) {
-        return reason.mode() == RuleMode.OVERRIDABLE && !reason.dependsOnUnknown();
     }
 
     RuleOverride requestOverride(User user, Request.RequestOverride request) {
@@ -45,7 +41,7 @@ final class OverrideDecider {
             throw RejectedException.createConflict(subject + "its outcome is " + decision.outcome());
         }
         for (Reason reason : decision.reasons()) {
-            if (!isOverridable(reason)) {
+            if (!reason.allowsOverride()) {
                 throw RejectedException.createConflict(subject
                         + reason.code()
                         + (reason.mode() == RuleMode.OVERRIDABLE ? " depends on an unknown reading" : " is locked"));

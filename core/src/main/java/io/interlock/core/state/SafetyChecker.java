@@ -12,6 +12,7 @@ import io.interlock.core.rules.CommandChecker;
 import io.interlock.core.rules.ReadingAges;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.Remedies;
 import io.interlock.core.rules.RuleMode;
 import io.interlock.core.rules.RuleModes;
 import io.interlock.core.rules.Verdict;
@@ -146,14 +147,13 @@ public final class SafetyChecker {
         }
         List<Reason> reasons = new ArrayList<>();
         for (Tag tag : tags.getDeviceTags(command.device())) {
-            reasons.add(Reason.of(
-                    ReasonCode.TAGGED, formatRefusal(command, "it has the do-not-operate " + describeTag(tag))));
+            reasons.add(createReason(ReasonCode.TAGGED, command, "it has the do-not-operate " + describeTag(tag)));
         }
         if (command.isClose() && tags.getHeldSections().length > 0) {
             for (int section : rules.findEnergizedSections(command, tags.getHeldSections())) {
                 String cause = "it could energize " + model.describeSection(section) + ", which has the hold "
                         + describeTag(tags.getHolds(section).getFirst());
-                reasons.add(Reason.of(ReasonCode.TAGGED, formatRefusal(command, cause)));
+                reasons.add(createReason(ReasonCode.TAGGED, command, cause));
             }
         } else if (!command.isClose()) {
             reasons.addAll(findHoldConflict(command, verdict.affectedSections()));
@@ -189,7 +189,7 @@ public final class SafetyChecker {
                 ReasonCode.PERMIT_CONFLICT,
                 RuleMode.LOCKED,
                 Certainty.POSSIBLE,
-                formatRefusal(opening, cause),
+                formatRefusal(ReasonCode.PERMIT_CONFLICT, opening, cause),
                 List.of(),
                 List.of(),
                 new Reason.Conflict(permit.id(), permit.holder(), permit.device()),
@@ -197,9 +197,13 @@ public final class SafetyChecker {
                 false));
     }
 
-    String formatRefusal(Command command, String cause) {
+    Reason createReason(ReasonCode code, Command command, String cause) {
+        return Reason.of(code, formatRefusal(code, command, cause));
+    }
+
+    private String formatRefusal(ReasonCode code, Command command, String cause) {
         return "Cannot " + (command.isClose() ? "close " : "open ") + model.describePoint(command.device()) + ": "
-                + cause + ".";
+                + cause + Remedies.getClause(code) + ".";
     }
 
     private static String describeTag(Tag tag) {

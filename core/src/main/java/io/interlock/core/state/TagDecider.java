@@ -111,6 +111,7 @@ final class TagDecider {
                         // No switching can clear EARTH_BOUNDARY_LOAD, and a tag has no override.
                         .filter(reason ->
                                 reason.mode() == RuleMode.LOCKED || reason.code() != ReasonCode.EARTH_BOUNDARY_LOAD)
+                        .limit(1)
                         .map(Reason::message)
                         .toList();
         };

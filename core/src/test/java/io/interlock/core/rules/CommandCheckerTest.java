@@ -34,7 +34,8 @@ class CommandCheckerTest {
         assertThat(reason.message())
                 .isEqualTo(
                         "Cannot earth line L17 with earthing switch E at Ashby: disconnector Q3 at Crewe may be closed"
-                                + " (no report for 3.2 s), so it is possible that no open disconnector separates the section from source G3 at Crewe.");
+                                + " (no report for 3.2 s), so it is possible that no open disconnector separates the section from source G3 at Crewe;"
+                                + " try again when that uncertainty has ended.");
         assertThat(reason.certainty()).isEqualTo(Certainty.POSSIBLE);
         assertThat(reason.dependsOnUnknown()).isTrue();
         assertThat(reason.unknownDevices()).containsExactly(new UnknownDevice("Q3", "C", Reading.STALE, 3_240L));
@@ -70,7 +71,7 @@ class CommandCheckerTest {
 
     @Test
     void insertsNamesVerbatim() {
-        assertThat(MessageTemplate.REFUSAL.formatText(Map.of("command", "{finding} $1", "finding", "%s")))
+        assertThat(MessageTemplate.REFUSAL.formatText(Map.of("command", "{finding} $1", "finding", "%s", "remedy", "")))
                 .isEqualTo("Cannot {finding} $1: %s.");
     }
 
@@ -81,7 +82,8 @@ class CommandCheckerTest {
                 .setReading("Q2", Reading.CLOSED);
         Reason reason = getReasons(openDevice("BC")).getFirst();
         assertThat(reason.loads()).containsExactly("D1", "D2");
-        assertThat(reason.message()).endsWith("it would interrupt the supply to load D2 at A and 1 more.");
+        assertThat(reason.message())
+                .endsWith("it would interrupt the supply to load D2 at A and 1 more; connect another supply first.");
         assertThat(scenario.createChecker()
                         .previewCommand(toCommand(openDevice("BC")))
                         .loadsLost())
@@ -126,7 +128,8 @@ class CommandCheckerTest {
         scenario.getState().addPortableEarth(node, "T1");
         scenario.getState().addPortableEarth(node, "T2");
         assertThat(getReasons(closeDevice("B1")).getFirst().message())
-                .endsWith("connect a live side to portable earth T1 at Brent.");
+                .endsWith(
+                        "connect a live side to portable earth T1 at Brent; that earth must be removed first, once no work relies on it.");
         scenario.getState().removePortableEarth(node, "T1");
         assertCodes(closeDevice("B1"), ReasonCode.ENERGIZE_EARTHED);
         scenario.getState().removePortableEarth(node, "T2");

@@ -13,6 +13,9 @@ import io.interlock.core.api.TagKind;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.RuleMode;
+import io.interlock.core.rules.RuleModes;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.TestInterlock;
 import io.interlock.core.telemetry.PointValue;
@@ -24,6 +27,7 @@ import io.interlock.core.topology.SectionColor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -139,21 +143,72 @@ class PlannerTest {
                 .contains("source G");
     }
 
+    /** G - bus -[Q1]- -[Q0]- near ==== L ==== far, with load D and the earthing switch Q8 */
+    @Test
+    void marksTheStepsOfARadialLineThatNeedAnOverride() {
+        ModelDefinition model = new TestNetworkBuilder()
+                .addSource("G", "bus")
+                .addDisconnector("Q1", "bus", "bay", Position.CLOSED)
+                .addBreaker("Q0", "bay", "near", Position.CLOSED)
+                .addLine("L", "near", "far")
+                .addLoad("D", "far")
+                .addEarthingSwitch("Q8", "far", Position.OPEN)
+                .buildDefinition();
+        PlanRequest request = new PlanRequest(ISOLATE_AND_EARTH, LINE, "L");
+        InterlockState state = new TestInterlock(model).getState();
+        Plan plan = Planner.createPlan(state, request);
+        assertThat(plan.steps()).extracting(ScheduleStep::device).containsExactly("Q0", "Q1", "Q8");
+        assertThat(plan.overrides()).extracting(Plan.RequiredOverride::step).containsExactly(1, 3);
+        ScheduleReport report = ScheduleChecker.checkSchedule(state, new Schedule(plan.steps()));
+        assertThat(report.safe()).isFalse();
+        assertThat(report.executable()).isTrue();
+        assertThat(report.firstUnsafeStep()).isEqualTo(1);
+        assertThat(report.steps())
+                .extracting(ScheduleReport.StepResult::needsOverride)
+                .containsExactly(true, false, true);
+
+        TestInterlock locked =
+                new TestInterlock(model, RuleModes.of(Map.of(ReasonCode.LOAD_INTERRUPTION, RuleMode.LOCKED)));
+        locked.connectStations();
+        assertThat(Planner.createPlan(locked.getState(), request).obstacle()).contains("load D");
+        assertThat(ScheduleChecker.checkSchedule(locked.getState(), new Schedule(plan.steps()))
+                        .executable())
+                .isFalse();
+    }
+
+    /** G - g -[G0]- bay -[G1]- bus, from which the breakers Q0 and F0 alone lead to line L and to load D */
+    @Test
+    void isolatesTheBusbarOfALineWithoutADisconnector() {
+        TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addBreaker("G0", "g", "bay", Position.CLOSED)
+                .addDisconnector("G1", "bay", "bus", Position.CLOSED)
+                .addBreaker("Q0", "bus", "near", Position.CLOSED)
+                .addLine("L", "near", "far")
+                .addBreaker("F0", "bus", "feeder", Position.CLOSED)
+                .addLoad("D", "feeder")
+                .buildDefinition());
+        Plan plan = Planner.createPlan(interlock.getState(), new PlanRequest(ISOLATE_AND_EARTH, LINE, "L"));
+        assertThat(plan.steps()).extracting(ScheduleStep::device).containsExactly("Q0", "G0", "G1");
+        assertThat(plan.overrides()).extracting(Plan.RequiredOverride::step).containsExactly(2);
+        assertThat(plan.notes().getFirst()).contains("out of service too");
+    }
+
     private static List<Target> listBranches(List<ModelDefinition.Branch> branches) {
         return branches.stream()
                 .map(branch -> new Target(branch.id(), branch.nodes().getFirst()))
                 .toList();
     }
 
-    /** Takes each target out of service and back, and returns how many had a plan. Only supply may prevent one. */
+    /** Takes each target out of service and back, and returns how many needed no override. Only supply may need one. */
     private static int cycleEquipment(GeneratedGrid grid, PlanRequest.Equipment equipment, List<Target> targets) {
         int feasibleCount = 0;
         for (Target target : targets) {
             Plan isolation = grid.createPlan(ISOLATE_AND_EARTH, equipment, target.id());
-            if (!isolation.feasible()) {
-                assertThat(isolation.reasons())
-                        .as(isolation.obstacle())
-                        .isNotEmpty()
+            assertThat(isolation.feasible()).as(isolation.obstacle()).isTrue();
+            if (!isolation.overrides().isEmpty()) {
+                assertThat(isolation.overrides())
+                        .flatExtracting(Plan.RequiredOverride::reasons)
                         .allMatch(reason -> reason.code().isSupplyRule());
                 continue;
             }
@@ -169,7 +224,7 @@ class PlannerTest {
             }
             feasibleCount++;
         }
-        System.out.printf("%s: %d of %d have a plan%n", equipment, feasibleCount, targets.size());
+        System.out.printf("%s: %d of %d have a plan without an override%n", equipment, feasibleCount, targets.size());
         return feasibleCount;
     }
 

@@ -137,7 +137,12 @@ public final class Json {
     private static final class PathDeserializer extends JsonDeserializer<Path> {
         @Override
         public Path deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-            Path path = Path.of(context.readValue(parser, String.class));
+            String text = context.readValue(parser, String.class);
+            if (text.isEmpty() || !text.equals(text.strip())) {
+                throw new InvalidInputException(
+                        "expected a non-empty path without leading or trailing spaces, found \"" + text + "\"");
+            }
+            Path path = Path.of(text);
             return context.getAttribute(Path.class) instanceof Path file
                     ? file.resolveSibling(path).normalize()
                     : path;

@@ -11,6 +11,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,15 @@ class RecordCodecTest {
         Step step = new Step(device, action, notes, isUrgent, count);
         assertThat(Json.read(Json.write(step), Step.class)).isEqualTo(step);
         assertThat(BinaryCodec.decode(BinaryCodec.encode(step), Step.class)).isEqualTo(step);
+    }
+
+    @Test
+    void rejectsAPathThatWouldSelectAnUnintendedDirectory() {
+        record Settings(Path dataDirectory) {}
+        for (String path : List.of("", " data", "data ")) {
+            assertThatThrownBy(() -> Json.read(Json.write(Map.of("dataDirectory", path)), Settings.class))
+                    .hasMessageContainingAll("dataDirectory", "non-empty path");
+        }
     }
 
     @Test

@@ -59,6 +59,14 @@ class EventStreamTest {
     }
 
     @Test
+    void rejectsAnEventIdOfAnotherIncarnation() {
+        try (Stream<String> stream = replica.streamLines(
+                replica.createRequest("/v1/events", "operator").header("Last-Event-ID", "other-1"))) {
+            assertThat(stream.findFirst().orElseThrow()).contains("409", "before a restore");
+        }
+    }
+
+    @Test
     void stalledReaderDelaysNobodyAndLosesNothing() {
         // The events exceed the socket buffers, so the server's write to the stalled reader cannot complete.
         List<String> requestIds =

@@ -5,9 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.cli.Main;
+import io.interlock.client.ClientSettings;
+import io.interlock.client.InterlockClient;
+import io.interlock.client.ServiceStatus;
+import io.interlock.client.Session;
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.deployment.PortAllocator;
 import io.interlock.protocol.codec.Json;
 import io.interlock.systemtests.harness.Cli;
 import io.interlock.systemtests.harness.Programs;
@@ -17,6 +23,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -65,6 +73,10 @@ class ClientCommandsTest {
     void switchesWithAnOverride() {
         assertThat(runCommand(1, "check open S1.33.F1.Q0"))
                 .contains("LOAD_INTERRUPTION", "ENERGIZED -> DEAD", "Loads lost");
+        assertThat(runCommand(2, "submit shut S1.33.F1.Q0"))
+                .contains("shut", "interlock submit --help")
+                .hasLineCount(2);
+        assertThat(runCommand(1, "submit open S4.33.F1.Q0")).contains("interlock override request d-");
         String decision = queryJson(1, "/decisionId", "submit open S1.33.F1.Q0");
         String override = queryJson(0, "/id", "override request " + decision + " --justification agreed");
         runCommand(3, "override approve " + override);
@@ -118,6 +130,89 @@ class ClientCommandsTest {
     }
 
     @Test
+    void runsAScheduleThroughAnOverride() throws IOException {
+        Files.writeString(directory.resolve("feeder.csv"), "device,action\nS4.33.F1.Q0,open\nS4.33.F1.Q0,close\n");
+        assertThat(runCommand(1, "schedule run @feeder.csv"))
+                .contains("1. OPEN S4.33.F1.Q0: NEEDS OVERRIDE", "2. CLOSE S4.33.F1.Q0: PERMITTED");
+        CompletableFuture<String> output = CompletableFuture.supplyAsync(
+                () -> runCommand(0, "schedule run @feeder.csv --override-justification agreed"),
+                Thread.ofPlatform()::start);
+        String override = waitUntil(
+                        () -> cluster.openSession("operator2").listOverrides().join(),
+                        overrides -> !overrides.isEmpty())
+                .getFirst()
+                .id();
+        assertThat(runCommand(0, "stations show S4")).containsPattern("CLOSED +S4.33.F1.Q0");
+        runCommand(0, "override approve " + override + " --user operator2");
+        assertThat(output.join())
+                .contains(override, "1. OPEN S4.33.F1.Q0: COMPLETED", "2. CLOSE S4.33.F1.Q0: COMPLETED");
+    }
+
+    @Test
+    void releasesACommandInDoubtWithTwoUsers() {
+        // The station's backlog, with the result of the command, is lost in its restart.
+        cluster.updateField("/devices/S1.132.L1.Q0", "{'stuck': 'AT_START'}");
+        cluster.updateField("/stations/S1", "{'silent': true}");
+        String permit = queryJson(0, "/permitId", "submit open S1.132.L1.Q0 --dispatch");
+        waitUntil(() -> runCommand(0, "permits show " + permit), text -> text.contains("IN_DOUBT"));
+        cluster.restartStation("S1");
+        cluster.updateField("/stations/S1", "{'silent': false}");
+        cluster.updateField("/devices/S1.132.L1.Q0", "{'stuck': 'NONE'}");
+        waitUntil(
+                () -> runCommand(0, "stations show S1"),
+                Pattern.compile("CLOSED +S1.132.L1.Q0").asPredicate());
+
+        String release = "permits release " + permit + " --drive-disabled --justification locked";
+        assertThat(runCommand(0, release)).contains("IN_DOUBT");
+        assertThat(runCommand(0, release + " --user operator2")).contains("RELEASED");
+        assertThat(runCommand(0, "permits")).doesNotContain(permit);
+    }
+
+    @Test
+    void addsAndRemovesANewReplica() throws IOException {
+        Cli.runSuccessfully(
+                "certificate",
+                "replica",
+                "r4",
+                "--authority",
+                cluster.getLocalCluster().getDirectory().getAuthorityDirectory(),
+                "--output",
+                directory.resolve("r4/tls"));
+        try (PortAllocator ports = new PortAllocator()) {
+            String peerAddress = "127.0.0.1:" + ports.allocatePorts(1);
+            String httpAddress = "127.0.0.1:" + ports.allocatePorts(1);
+            ObjectNode configuration = (ObjectNode)
+                    parseJson(Files.readString(cluster.getDirectory().resolve("r1/replica.json")));
+            configuration.put("id", "r4").put("gatewayAddress", "127.0.0.1:" + ports.allocatePorts(1));
+            configuration.withObjectProperty("peers").put("r4", peerAddress);
+            configuration.withObjectProperty("http").put("address", httpAddress);
+            Path file = Files.writeString(directory.resolve("r4/replica.json"), configuration.toString());
+            Process replica = Cli.createProcessBuilder("replica", "--config", file)
+                    .redirectOutput(directory.resolve("r4.log").toFile())
+                    .start();
+            try (InterlockClient client = InterlockClient.connect(
+                    ClientSettings.of(List.of("http://" + httpAddress), null).withTimeoutMs(120_000))) {
+                Session session = client.openSession(cluster.getClusterFile().getToken("operator1"));
+                String decision = queryJson(1, "/decisionId", "submit close S1.132.L1.Q8");
+                runCommand(0, "cluster add r4 " + peerAddress + " --user admin1");
+                waitUntil(
+                        () -> runCommand(0, "cluster"),
+                        Pattern.compile("r4 .* true").asPredicate());
+                assertThat(session.getDecision(decision).join().device()).isEqualTo("S1.132.L1.Q8");
+                waitUntil(() -> session.getStatus().join(), ServiceStatus::ready);
+                if ("r4".equals(session.getStatus().join().leaderId())) {
+                    runCommand(0, "cluster transfer-leadership --user admin1");
+                }
+                runCommand(0, "cluster remove r4 --user admin1");
+                waitUntil(() -> runCommand(0, "cluster"), members -> !members.contains("r4"));
+            } finally {
+                replica.destroyForcibly().onExit().join();
+            }
+        }
+        assertThat(runCommand(1, "submit close S1.132.L1.Q8")).contains("REFUSED");
+    }
+
+    @Test
     void limitsANewUserToAnArea() throws IOException {
         applyChange("user create kim --role operator --station S2");
         JsonNode proposal = parseJson(runCommand(0, "token issue kim laptop --justification j --user admin1 --json"));
@@ -146,7 +241,7 @@ class ClientCommandsTest {
         runCommand(3, "rules set earth_spread locked --justification j");
         String change = queryJson(0, "/id", "rules set earth_spread locked --justification j --user admin1");
         runCommand(3, "changes approve " + change + " --user admin1");
-        assertThat(runCommand(0, "changes")).contains(change);
+        assertThat(runCommand(0, "changes")).contains(change, "set EARTH_SPREAD to LOCKED for the grid");
         runCommand(0, "changes reject " + change + " --user admin2");
         applyChange("rules set earth_spread locked --station S9");
         assertThat(runCommand(0, "rules")).containsPattern("EARTH_SPREAD +LOCKED +station S9");

@@ -4,6 +4,7 @@ import static io.interlock.systemtests.harness.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.client.Session;
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.protocol.codec.Json;
@@ -87,6 +88,7 @@ class ConsoleTest {
         browser.clickElement(".reason .links a[href$='id=S2']");
         browser.waitForElement(".unknown-cause.on-path[data-id='S2.132.L1.Q9']");
         browser.waitForElement(".halo.on-path");
+        browser.waitForText(".remote-selection", MARKUP);
 
         cluster.updateField("/stations/S2", "{'silent': false}");
         browser.waitForElement(".title [data-value=FRESH]");
@@ -123,6 +125,28 @@ class ConsoleTest {
         } finally {
             cluster.getProcess("r1").restart();
         }
+    }
+
+    @Test
+    void runsAScheduleThroughAnOverride() {
+        browser.clickElement("nav [href='#schedule']");
+        browser.clickButton("Paste rows…");
+        browser.typeText("textarea", "device,action\nS4.33.F1.Q0,open\nS4.33.F1.Q0,close");
+        browser.clickButton("Check");
+        browser.waitForText(".study", "needs override for step 1");
+        browser.clickButton("Request permit");
+        browser.clickButton("Override…");
+        browser.typeText("[name=justification]", "agreed" + Keys.ENTER);
+        browser.waitForElement(".override [data-value=REQUESTED]");
+        Session approver = cluster.openSession("operator2");
+        approver.approveOverride(approver.listOverrides().join().getFirst().id())
+                .join();
+        browser.clickButton("Request with override");
+        browser.clickButton("Dispatch");
+        browser.waitForText("aside h2", "Step 2: CLOSE");
+        browser.clickButton("Request permit");
+        browser.clickButton("Dispatch");
+        browser.waitForText("aside", "All steps are completed.");
     }
 
     @Test

@@ -38,9 +38,9 @@ class PlansTest {
                         .as("lines left after %d feasible plans", executedCount)
                         .isNotEmpty();
                 String line = lines.removeLast().id();
-                // A line whose outage would split the grid has no plan.
+                // A line whose outage would split the grid needs an override.
                 Plan isolation = createPlan(session, PlanRequest.Goal.ISOLATE_AND_EARTH, line);
-                if (!isolation.steps().isEmpty()) {
+                if (!isolation.steps().isEmpty() && isolation.overrides().isEmpty()) {
                     assertThat(isolation.steps().getLast().device()).endsWith(".Q8");
                     runPlan(session, isolation);
                     runPlan(session, createPlan(session, PlanRequest.Goal.RESTORE, line));

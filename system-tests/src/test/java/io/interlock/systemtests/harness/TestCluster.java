@@ -102,8 +102,17 @@ public final class TestCluster implements AutoCloseable {
 
     /** Sends a PUT request to the simulator's control API. Single quotes in {@code body} stand for double quotes. */
     public void updateField(String path, String body) {
+        sendFieldRequest("PUT", path, body);
+    }
+
+    /** Restarts a simulated station, which then has forgotten its commands. */
+    public void restartStation(String station) {
+        sendFieldRequest("POST", "/stations/" + station + "/restart", "{}");
+    }
+
+    private void sendFieldRequest(String method, String path, String body) {
         RawHttp.Response response = RawHttp.sendRequest(
-                "PUT", getClusterFile().simulatorUrl() + path, getClusterFile().simulatorToken(), body);
+                method, getClusterFile().simulatorUrl() + path, getClusterFile().simulatorToken(), body);
         assertThat(response.status()).as(response.body()).isBetween(200, 299);
     }
 

@@ -1,10 +1,7 @@
 package io.interlock.server.http.events;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.interlock.archive.Archive;
 import io.interlock.console.view.GridView;
-import io.interlock.core.InvalidInputException;
 import io.interlock.core.state.InterlockState;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaService.Consistency;
@@ -76,11 +73,12 @@ public final class EventHub implements AutoCloseable {
         if (lastEventId != null) {
             exchange.parameters().put("after", lastEventId);
         }
-        Long after = exchange.parseParameter("after", "an event id", Long::valueOf);
+        EventId after = exchange.parseParameter("after", "an event id", EventId::parseText);
         Subscriber subscriber = new Subscriber(exchange);
         return service.queryState(Consistency.LINEARIZABLE, state -> validateSubscription(state, subscriber, after))
-                .thenCompose(version -> service.queryArchive(Archive::getLastVersion))
-                .thenAccept(lastVersion -> addSubscriber(subscriber, requireNonNullElse(after, lastVersion)));
+                .thenCompose(incarnation -> service.queryArchive(Archive::getLastVersion)
+                        .thenAccept(lastVersion ->
+                                addSubscriber(subscriber, incarnation, after == null ? lastVersion : after.version())));
     }
 
     @Override
@@ -88,24 +86,28 @@ public final class EventHub implements AutoCloseable {
         thread.interrupt();
     }
 
-    private static long validateSubscription(InterlockState state, Subscriber subscriber, @Nullable Long after) {
+    /** Returns the incarnation to which the subscription belongs. */
+    private static long validateSubscription(InterlockState state, Subscriber subscriber, @Nullable EventId after) {
         if (subscriber.types.contains(EventType.STATION)) {
             GridView.requireStation(state.getModel(), subscriber.station);
         }
-        if (after != null && (after < 0 || after > state.getVersion())) {
-            throw new InvalidInputException("Event id %d is outside 0 to %d".formatted(after, state.getVersion()));
+        if (after != null) {
+            after.validateAgainst(state);
         }
-        return state.getVersion();
+        return state.getIncarnation();
     }
 
-    private void addSubscriber(Subscriber subscriber, long cursor) {
+    private void addSubscriber(Subscriber subscriber, long incarnation, long cursor) {
+        subscriber.incarnation = incarnation;
         subscriber.cursor = cursor;
         subscriber.isWritePending = true;
         if (!subscribers.offer(subscriber)) {
             throw new ProblemException(429, "This replica already has " + MAX_SUBSCRIBERS + " event streams");
         }
         subscriber.response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, MEDIA_TYPE);
-        subscriber.writeEvents(Buffer.buffer("id: " + cursor + "\n\n")).onSuccess(ignored -> wakeUps.release());
+        subscriber
+                .writeEvents(Buffer.buffer(EventId.formatField(incarnation, cursor) + "\n"))
+                .onSuccess(ignored -> wakeUps.release());
     }
 
     private void runRounds() {
@@ -192,7 +194,7 @@ public final class EventHub implements AutoCloseable {
         }
         subscriber.cursor = batch.lastVersion();
         subscriber.lastRound = round;
-        subscriber.writeEvents(logged.appendString("id: " + subscriber.cursor + "\n")
+        subscriber.writeEvents(logged.appendString(EventId.formatField(subscriber.incarnation, subscriber.cursor))
                 .appendBuffer(EventType.HEARTBEAT.encodeEvent(heartbeat)));
     }
 }

@@ -18,6 +18,7 @@ final class Subscriber {
     final HttpServerResponse response;
     final Set<EventType> types;
     final String station;
+    long incarnation;
     long cursor;
     long lastRound = -1;
     volatile boolean isWritePending;
@@ -39,7 +40,11 @@ final class Subscriber {
 
     /** Returns whether the token is known to be valid now, without waiting. Ends the stream if it is invalid. */
     boolean checkAuthorization() {
-        if (authorization.isDone() && !authorization.isCompletedExceptionally()) {
+        if (!authorization.isDone()) {
+            return false;
+        }
+        // The result of an earlier round may precede a revocation.
+        if (!authorization.isCompletedExceptionally()) {
             authorization = authorizer.get();
         }
         if (!authorization.isDone()) {

@@ -26,10 +26,16 @@ final class HttpMetrics {
 
     HttpMetrics(MeterRegistry registry) {
         decisionsByOutcome = Stream.of(Outcome.values())
-                .map(outcome -> registry.counter("interlock.decisions", "outcome", outcome.name()))
+                .map(outcome -> Counter.builder("interlock.decisions")
+                        .description("Decisions that this replica returned, without replays")
+                        .tag("outcome", outcome.name())
+                        .register(registry))
                 .toList();
         refusalsByReason = Stream.of(ReasonCode.values())
-                .map(code -> registry.counter("interlock.refusals", "reason", code.name()))
+                .map(code -> Counter.builder("interlock.refusals")
+                        .description("Reasons of the refusals that this replica returned")
+                        .tag("reason", code.name())
+                        .register(registry))
                 .toList();
         latencies = Timer.builder("interlock.http.request.duration")
                 .description("Time from the request's header to its response")

@@ -1,0 +1,30 @@
+// Describes a proposed change completely, so that the second administrator knows what they approve.
+
+import { formatConstant } from "./dom.js";
+
+function describeUser({ name, roles, allStations, stations, disabled }) {
+  const roleNames = roles.map(formatConstant).join(", ");
+  const area = allStations ? "all" : `[${stations.join(", ")}]`;
+  return `user ${name} (roles: ${roleNames}; stations: ${area}; ${disabled ? "disabled" : "enabled"})`;
+}
+
+function describeSetting({ rule, mode, station, device }) {
+  const area = station ? `station ${station}` : "the grid";
+  return `Set ${rule} to ${mode ?? "its inherited mode"} for ${device ? `device ${device}` : area}`;
+}
+
+const FORMATTERS_BY_TYPE = {
+  setRuleMode: describeSetting,
+  createUser: ({ user }) => `Create ${describeUser(user)}`,
+  updateUser: ({ user }) => `Update ${describeUser(user)}`,
+  issueToken: ({ user, label }) => `Issue the token '${label}' for ${user}`,
+  suspendSensor: ({ sensor, durationSeconds }) =>
+    `Take sensor ${sensor} out of service for ${Math.ceil(durationSeconds / 60)} min`,
+  resumeSensor: ({ sensor }) => `Return sensor ${sensor} to service`,
+  removeTagOwner: ({ tagId, owner }) => `Remove ${owner} from tag ${tagId}`,
+  activateModel: ({ modelHash, replacedModelHash }) => `Replace model ${replacedModelHash} with ${modelHash}`,
+};
+
+export function describeAction(action) {
+  return FORMATTERS_BY_TYPE[action.type](action);
+}
