@@ -111,8 +111,8 @@ public final class Session {
     private static <T> CompletableFuture<T> pollWhile(
             Supplier<CompletableFuture<T>> request, Predicate<T> isPending, long delayMs) {
         return CompletableFuture.supplyAsync(
-                        request, CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run))
-                .thenCompose(reply -> reply)
+                        () -> request, CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run))
+                .thenCompose(Supplier::get)
                 .thenCompose(value -> isPending.test(value)
                         ? pollWhile(request, isPending, Math.min(2 * delayMs, MAX_POLL_DELAY_MS))
                         : CompletableFuture.completedFuture(value));
