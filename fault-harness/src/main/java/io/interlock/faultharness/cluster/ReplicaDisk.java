@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 
 /** Damages the data directory of a replica that is not running. */
 public record ReplicaDisk(Path dataDirectory) {
+    private static final String FILES_WITHOUT_DATA = "(OPTIONS|LOG|IDENTITY|corrupt-).*";
+
     public void eraseData() {
         FileAccess.deleteRecursively(dataDirectory);
     }
@@ -42,6 +44,7 @@ public record ReplicaDisk(Path dataDirectory) {
         try {
             List<Path> files = listPaths(dataDirectory.resolve(store)).stream()
                     .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                    .filter(path -> !path.getFileName().toString().matches(FILES_WITHOUT_DATA))
                     .toList();
             Path file = files.get(random.nextInt(files.size()));
             byte[] bytes = Files.readAllBytes(file);

@@ -1,7 +1,6 @@
 package io.interlock.faultharness.injection;
 
 import io.interlock.faultharness.cluster.ReplicaDisk;
-import io.interlock.faultharness.cluster.ServiceProcess;
 import io.interlock.faultharness.recording.Timing;
 import java.util.List;
 
@@ -28,20 +27,12 @@ record DiskFaults(FaultContext context) {
         return replica;
     }
 
-    /** A replica may refuse to run on a corrupt disk. It then gets an empty one, as an administrator would give it. */
     String corruptStore(String store) {
         String replica = context.pickElement(context.listMembers());
-        ServiceProcess process = context.getProcess(replica);
-        process.kill();
-        String description = replica + " " + getDisk(replica).corruptFile(store, context.random());
-        process.start();
-        Timing.waitUntil(FaultContext.READY_TIMEOUT, () -> process.hasCrashed() || context.isReady(replica));
-        if (!process.hasCrashed()) {
-            return description;
-        }
-        getDisk(replica).eraseData();
+        context.getProcess(replica).kill();
+        String damage = getDisk(replica).corruptFile(store, context.random());
         context.startProcesses(List.of(replica));
-        return description + "; it stopped, and was rebuilt";
+        return replica + " " + damage;
     }
 
     /**
