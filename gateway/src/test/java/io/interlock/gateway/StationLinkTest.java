@@ -19,6 +19,7 @@ import io.interlock.core.testing.MutationFuzzer;
 import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import io.interlock.protocol.gateway.ReplicaToGateway.SnapshotRequest;
+import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import io.interlock.protocol.station.CommandState;
 import io.interlock.protocol.station.CommandUpdate;
 import io.interlock.protocol.station.Point;
@@ -180,6 +181,17 @@ class StationLinkTest extends SimulatedGatewayTest {
             runForMs(15);
             assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, CLOSED);
             assertThat(leader.isLinkUp("A")).isFalse();
+        }
+
+        @Test
+        void keepsAStreamContiguousWhenAModelUpdateOnlyReordersItsPoints() {
+            StationPoints points = leader.catalog.stations().getFirst();
+            leader.catalog = new Catalog(
+                    "reordered",
+                    List.of(new StationPoints("A", points.switches().reversed(), points.sensors())));
+            runUntil(() -> !leader.isLinkUp("B"));
+            runForMs(300);
+            assertThat(leader.getSnapshotReports("A")).hasSize(1);
         }
 
         @Test

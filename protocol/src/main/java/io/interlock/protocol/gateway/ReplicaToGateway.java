@@ -3,6 +3,7 @@ package io.interlock.protocol.gateway;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.telemetry.FieldCommand;
+import java.util.Comparator;
 import java.util.List;
 
 /** A message from a replica to a gateway. A follower sends only {@link KeepAliveReply}. */
@@ -49,8 +50,15 @@ public sealed interface ReplicaToGateway {
      */
     record DeliverCommand(FieldCommand command) implements ReplicaToGateway {}
 
-    /** The points that a station may report. */
-    record StationPoints(String station, List<String> switches, List<SensorThreshold> sensors) {}
+    /** The points that a station may report. They are sorted, because a gateway restarts a stream whose entry differs. */
+    record StationPoints(String station, List<String> switches, List<SensorThreshold> sensors) {
+        public StationPoints {
+            switches = switches.stream().sorted().toList();
+            sensors = sensors.stream()
+                    .sorted(Comparator.comparing(SensorThreshold::sensor))
+                    .toList();
+        }
+    }
 
     /** A sensor is live at {@code liveThresholdKv} or more. */
     record SensorThreshold(String sensor, double liveThresholdKv) {}
