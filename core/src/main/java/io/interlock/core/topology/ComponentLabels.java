@@ -32,12 +32,7 @@ public final class ComponentLabels {
         for (int depth = 1; depth > 0; ) {
             int node = stack[--depth];
             features |= state.getNodeFeatures(node);
-            if ((state.getNodeFeatures(node) & Features.UNCERTAIN_SHUNT) != 0) {
-                for (int point : state.getModel().getShuntPoints(node).toIntArray()) {
-                    uncertainFeatures |=
-                            state.getPointState(point) == PointState.UNCERTAIN ? state.getShuntFeatures(point) : 0;
-                }
-            }
+            uncertainFeatures |= state.computePossibleFeatures(node);
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
                 int target = adjacency.getTarget(edge);
                 if (labels[target] == IdIndex.ABSENT

@@ -6,23 +6,30 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 
 /**
- * A superset of the nodes that certainly reach an earth, repaired on the first read after a change. It only lets
- * searches be skipped, so its content does not affect any result.
+ * A superset of the nodes that reach an earth in the certain or the possible graph, repaired on the first read after a
+ * change. It only lets searches be skipped, so its content does not affect any result.
  *
  * <p>Proving from a live node that it reaches <em>no</em> earth would flood its whole voltage level. Earthed zones are
  * small and rarely change, so they are flooded from the earths instead.
  */
 final class EarthedNodes {
-    /** A fault makes a zone as large as a voltage level. Flooding it again is then spread over many reads. */
+    /** A fault or silent station makes a zone as large as a voltage level, which is then flooded only rarely. */
     private static final int FLOODED_NODES_PER_READ = 100;
+
+    private static final int LARGE_ZONE_NODE_COUNT = 2_000;
 
     private final BitSet earthed = new BitSet();
     private final BitSet mayGrow = new BitSet();
     private final BitSet mayShrink = new BitSet();
+    private final Certainty graph;
     private int readsUntilShrink;
 
+    EarthedNodes(Certainty graph) {
+        this.graph = graph;
+    }
+
     EarthedNodes copy() {
-        EarthedNodes copy = new EarthedNodes();
+        EarthedNodes copy = new EarthedNodes(graph);
         copy.earthed.or(earthed);
         copy.mayGrow.or(mayGrow);
         copy.mayShrink.or(mayShrink);
@@ -48,15 +55,25 @@ final class EarthedNodes {
         if (readsUntilShrink == 0 && !mayShrink.isEmpty()) {
             IntArrayList nodes = takeNodes(mayShrink);
             floodFlag(state, nodes, false);
-            readsUntilShrink = nodes.size() / FLOODED_NODES_PER_READ;
+
             nodes.forEach(node -> mayGrow.set(node));
         }
         if (!mayGrow.isEmpty()) {
             IntArrayList nodes = takeNodes(mayGrow);
-            nodes.removeIf(start -> !earthed.get(start) && (state.getNodeFeatures(start) & Features.EARTH) == 0);
+            nodes.removeIf(start -> !earthed.get(start) && !hasEarth(state, start));
             floodFlag(state, nodes, true);
+            // Small zones must shrink at once: an obsolete flag would spread to the live grid when the zone is
+            // reconnected.
+            if (readsUntilShrink == 0 && nodes.size() > LARGE_ZONE_NODE_COUNT) {
+                readsUntilShrink = nodes.size() / FLOODED_NODES_PER_READ;
+            }
         }
         return earthed.get(queriedNode);
+    }
+
+    private boolean hasEarth(TopologyState state, int node) {
+        int features = graph == Certainty.CERTAIN ? state.getNodeFeatures(node) : state.computePossibleFeatures(node);
+        return (features & Features.EARTH) != 0;
     }
 
     private static IntArrayList takeNodes(BitSet nodes) {
@@ -74,7 +91,8 @@ final class EarthedNodes {
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
                 int target = adjacency.getTarget(edge);
                 if (earthed.get(target) != value
-                        && state.getEdgeState(edge, View.WITHOUT_TRANSFORMERS, IdIndex.ABSENT) == PointState.ACTIVE) {
+                        && state.getEdgeState(edge, View.WITHOUT_TRANSFORMERS, IdIndex.ABSENT)
+                                .isInGraph(graph)) {
                     earthed.set(target, value);
                     nodes.add(target);
                 }

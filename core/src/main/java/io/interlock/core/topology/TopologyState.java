@@ -35,7 +35,8 @@ public final class TopologyState {
     private final byte[] nodeFeatures;
     private final int modelFeatures;
     private final StationSummaries summaries;
-    private final EarthedNodes earthedNodes;
+    private final EarthedNodes certainlyEarthed;
+    private final EarthedNodes possiblyEarthed;
 
     /** Creates a state in which no point has reported. */
     public TopologyState(GridModel model) {
@@ -54,7 +55,8 @@ public final class TopologyState {
         boolean hasSensor = readings.length > model.getSwitchCount();
         modelFeatures = ~((hasEarthingSwitch ? 0 : CLOSED_EARTH) | (hasSensor ? 0 : Features.LIVE_SENSOR));
         summaries = new StationSummaries(model.getStations().size());
-        earthedNodes = new EarthedNodes();
+        certainlyEarthed = new EarthedNodes(Certainty.CERTAIN);
+        possiblyEarthed = new EarthedNodes(Certainty.POSSIBLE);
         for (int node = 0; node < nodeFeatures.length; node++) {
             updateNodeFeatures(node);
         }
@@ -71,7 +73,8 @@ public final class TopologyState {
         nodeFeatures = original.nodeFeatures.clone();
         modelFeatures = original.modelFeatures;
         summaries = new StationSummaries(original.summaries);
-        earthedNodes = original.earthedNodes.copy();
+        certainlyEarthed = original.certainlyEarthed.copy();
+        possiblyEarthed = original.possiblyEarthed.copy();
     }
 
     public TopologyState copy() {
@@ -190,6 +193,17 @@ public final class TopologyState {
         return portableEarthsByNode.containsKey(node) ? features | CLOSED_EARTH : features;
     }
 
+    /** Returns the {@link Features} that {@code node} has in some world. */
+    int computePossibleFeatures(int node) {
+        int features = getNodeFeatures(node);
+        if ((features & Features.UNCERTAIN_SHUNT) != 0) {
+            for (int point : model.getShuntPoints(node).toIntArray()) {
+                features |= getPointState(point) == PointState.UNCERTAIN ? getShuntFeatures(point) : Features.NONE;
+            }
+        }
+        return features;
+    }
+
     /** Returns the {@link Features} that an earthing switch or sensor gives its node in a world where it is active. */
     public int getShuntFeatures(int point) {
         if (!model.isSwitch(point)) {
@@ -207,9 +221,9 @@ public final class TopologyState {
         return summaries.getSummary(this, station, view);
     }
 
-    /** Returns false only if {@code node} has no earth in the certain graph without transformers. */
-    public boolean mayHaveCertainEarth(int node) {
-        return earthedNodes.containsNode(this, node);
+    /** Returns false only if {@code node} reaches no earth in {@code graph} without crossing a transformer. */
+    public boolean mayReachEarth(int node, Certainty graph) {
+        return (graph == Certainty.CERTAIN ? certainlyEarthed : possiblyEarthed).containsNode(this, node);
     }
 
     private void updatePointState(int point) {
@@ -228,14 +242,16 @@ public final class TopologyState {
         } else {
             summaries.invalidateStation(model.getNodeStation(node1));
             summaries.invalidateStation(model.getNodeStation(node2));
-            earthedNodes.invalidateEdge(node1, node2);
+            certainlyEarthed.invalidateEdge(node1, node2);
+            possiblyEarthed.invalidateEdge(node1, node2);
         }
     }
 
     private void updateNodeFeatures(int node) {
         int features = computeNodeFeatures(node, IdIndex.ABSENT);
-        if (((features ^ nodeFeatures[node]) & Features.EARTH) != 0) {
-            earthedNodes.invalidateNode(node);
+        if (((features | getNodeFeatures(node)) & (Features.EARTH | Features.UNCERTAIN_SHUNT)) != 0) {
+            certainlyEarthed.invalidateNode(node);
+            possiblyEarthed.invalidateNode(node);
         }
         nodeFeatures[node] = (byte) features;
         summaries.invalidateStation(model.getNodeStation(node));

@@ -36,6 +36,10 @@ class ColoringTest {
                     new LocalColoring(new WhatIf(state, IdIndex.ABSENT).getGraph(View.CONDUCTING), Overlay.EMPTY);
             for (int node = 0; node < model.getNodes().size(); node++) {
                 assertThat(local.deriveColor(node)).isEqualTo(expected.deriveColor(node));
+                assertThat(state.mayReachEarth(node, Certainty.CERTAIN) || !expected.isEarthed(node))
+                        .isTrue();
+                assertThat(state.mayReachEarth(node, Certainty.POSSIBLE) || !expected.mayBeEarthed(node))
+                        .isTrue();
             }
         }
     }

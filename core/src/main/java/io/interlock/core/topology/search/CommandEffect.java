@@ -186,7 +186,7 @@ public final class CommandEffect {
         }
         int larger = smaller == terminals[0] ? terminals[1] : terminals[0];
         if (!reachesEarth(smaller, graph)) {
-            if (mayReachEarth(larger, graph)) {
+            if (whatIf.getState().mayReachEarth(larger, graph)) {
                 IntList nodes = listNodesShowingEarth(smaller, graph);
                 changedNodes.addAll(!nodes.isEmpty() && reachesEarth(larger, graph) ? nodes : IntList.of());
             }
@@ -208,12 +208,8 @@ public final class CommandEffect {
         return nodes;
     }
 
-    private boolean mayReachEarth(int node, Certainty graph) {
-        return graph == Certainty.POSSIBLE || whatIf.getState().mayHaveCertainEarth(node);
-    }
-
     private boolean reachesEarth(int node, Certainty graph) {
-        return (terminals.length == 1 || mayReachEarth(node, graph))
+        return (terminals.length == 1 || whatIf.getState().mayReachEarth(node, graph))
                 && whatIf.getGraph(View.WITHOUT_TRANSFORMERS).reachesFeature(getOverlay(graph), node, Features.EARTH);
     }
 
