@@ -31,3 +31,10 @@ before busbar names were used.
 
 **Remaining weakness.** Busbar sections that form a loop, as at 380 kV in the largest French station, take up to six rows.
 Transformers appear once in each switchyard, with a label instead of a wire between them.
+
+## Busbar sections in a loop
+
+The bay order of the French station VLEJU (380 kV) ended in a local minimum, with none of its six bus-section switches in line.
+Twelve more starts from seeded shuffles put three in line; sixty starts gave the same row and crossing counts. Wires that cross
+a busbar fell from 160 to 147 in that station, and from 13,266 to 13,186 in the whole model. With the cost function on an array
+instead of a map, the slowest station takes the same 36 ms of CPU. One pair of sections there still overlaps.

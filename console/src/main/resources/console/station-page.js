@@ -54,10 +54,11 @@ export function createStationPage({ user, parameters }) {
     try {
       geometry = await getResource(encodePath`/v1/stations/${station}/diagram`);
       diagram = createDiagram(geometry, selectEquipment);
+      // The first switchyard of each voltage is its largest.
       const areas = [
         { ...geometry, name: "All" },
         ...geometry.switchyards.filter(({ width }) => width >= MIN_ZOOM_TARGET_WIDTH),
-      ];
+      ].filter((area, index, all) => area.name !== all[index - 1]?.name);
       setChildren(
         zoomTargets,
         areas.slice(0, MAX_ZOOM_TARGETS).map((area) => createButton(area.name, () => diagram.fitArea(area))),

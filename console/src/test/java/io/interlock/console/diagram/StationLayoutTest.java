@@ -84,6 +84,34 @@ class StationLayoutTest {
         assertThat(rows.values()).containsExactlyInAnyOrder(Set.of("1A", "1B"), Set.of("2A", "2B"));
     }
 
+    /** Two busbars of the sections B / A / C / D, which a bay on B and D closes to a loop. Another bay is on A and C. */
+    @Test
+    void drawsMostSectionsOfALoopInLine() {
+        TestNetworkBuilder builder = new TestNetworkBuilder();
+        List<String> bays = List.of("B", "C", "AC", "A", "BD", "B", "C");
+        for (String busbar : List.of("busbar 1", "busbar 2")) {
+            for (String pair : List.of("AB", "CD", "AC")) {
+                builder.addDisconnector(busbar + pair, busbar + pair.charAt(0), busbar + pair.charAt(1), Position.OPEN);
+            }
+            for (int bay = 0; bay < bays.size(); bay++) {
+                for (int index = 0; index < bays.get(bay).length(); index++) {
+                    String section = busbar + bays.get(bay).charAt(index);
+                    builder.addDisconnector(section + bay, section, "bay" + bay, Position.OPEN);
+                }
+            }
+        }
+        for (int bay = 0; bay < bays.size(); bay++) {
+            builder.addBreaker("Q" + bay, "bay" + bay, "end" + bay, Position.OPEN)
+                    .addLoad("D" + bay, "end" + bay);
+        }
+        List<Integer> rows = StationLayout.drawStation(builder.buildModel(), "", 0).wires().stream()
+                .filter(Wire::busbar)
+                .map(Wire::y1)
+                .toList();
+        assertThat(rows).hasSize(8);
+        assertThat(Set.copyOf(rows)).hasSizeLessThanOrEqualTo(5);
+    }
+
     private static GridModel createRandomStation(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
         TestNetworkBuilder builder = new TestNetworkBuilder().selectStation("seed " + seed);

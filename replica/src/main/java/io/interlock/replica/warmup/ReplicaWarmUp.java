@@ -17,11 +17,13 @@ import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.rules.RuleModes;
+import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.Replica;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaService;
+import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.replica.ReplicaSettings;
 import io.interlock.replica.commit.ReplicaSnapshot;
 import io.interlock.replication.LogListener;
@@ -35,9 +37,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -57,14 +61,15 @@ public final class ReplicaWarmUp {
     private static final String NAME = "warm-up";
     private static final int STATION_COUNT = 6;
     private static final int COMMANDS_PER_ROUND = 20;
+    private static final int QUERY_ROUND_COUNT = 4;
     private static final int MIN_ROUND_COUNT = 2;
     private static final int MAX_ROUND_COUNT = 150;
     private static final long MAX_DURATION_NS = MILLISECONDS.toNanos(Long.getLong(DURATION_PROPERTY, 3_000));
 
     private ReplicaWarmUp() {}
 
-    /** Blocks for a few seconds, and returns the number of decisions by outcome. */
-    public static Map<Outcome, Integer> exerciseCommandPath() {
+    /** Blocks for a few seconds, and returns the number of decisions by outcome. {@code query} warms up read paths. */
+    public static Map<Outcome, Integer> exerciseCommandPath(Consumer<InterlockState> query) {
         ModelDefinition model = GridGenerator.generate(STATION_COUNT, 1);
         Map<Outcome, Integer> countByOutcome = new ConcurrentHashMap<>();
         try (NettyEventLoop loop = new NettyEventLoop(NAME)) {
@@ -73,6 +78,7 @@ public final class ReplicaWarmUp {
             loop.execute(() -> MDC.put("phase", NAME));
             List<ReplicaService> services = startReplicas(loop, model);
             long startNs = loop.getMonotonicTimeNs();
+
             RandomGenerator random = new SplittableRandom(1);
             for (int round = 0;
                     round < MIN_ROUND_COUNT
@@ -88,12 +94,24 @@ public final class ReplicaWarmUp {
                         .handleAsync((result, error) -> null, loop)
                         .join();
             }
+            if (MAX_DURATION_NS > 0) {
+                repeatQuery(services.getFirst(), query);
+            }
             LOGGER.info(
                     "Warmed up in {} ms with the decisions {}",
                     NANOSECONDS.toMillis(loop.getMonotonicTimeNs() - startNs),
                     countByOutcome);
         }
         return countByOutcome;
+    }
+
+    private static void repeatQuery(ReplicaService service, Consumer<InterlockState> query) {
+        Optional<InterlockState> copy = service.queryState(Consistency.LINEARIZABLE, InterlockState::copy)
+                .handle((state, error) -> Optional.ofNullable(state))
+                .join();
+        for (int round = 0; round < QUERY_ROUND_COUNT; round++) {
+            copy.ifPresent(query);
+        }
     }
 
     private static CompletableFuture<?> runCommand(

@@ -87,7 +87,8 @@ public final class ReplicaProcess implements AutoCloseable {
 
     private void startServices(ReplicaConfiguration configuration) {
         ReplicaSettings settings = configuration.createReplicaSettings();
-        CompletableFuture<?> warmUp = CompletableFuture.supplyAsync(ReplicaWarmUp::exerciseCommandPath);
+        CompletableFuture<?> warmUp =
+                CompletableFuture.supplyAsync(() -> ReplicaWarmUp.exerciseCommandPath(ViewWarmUp::exerciseViews));
         NettyEventLoop warmUpLoop = new NettyEventLoop("warm-up");
         CompletableFuture<Void> consensusWarmUp =
                 ConsensusWarmUp.runOn(warmUpLoop).whenComplete((result, failure) -> warmUpLoop.close());
