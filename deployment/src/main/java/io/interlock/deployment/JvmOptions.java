@@ -34,6 +34,10 @@ final class JvmOptions {
             -XX:Tier4CompileThreshold=3000
             """;
 
+    /** Returns the optimizing compiler's temporary memory to the operating system. */
+    private static final String TRIM_OPTION =
+            Runtime.version().feature() < 22 ? "" : "-XX:TrimNativeHeapInterval=15000\n";
+
     private static final int MAX_YOUNG_GENERATION_MB = 256;
     private static final int MAX_SMALL_PROCESS_STATIONS = 10;
 
@@ -50,6 +54,7 @@ final class JvmOptions {
                 configurationFile,
                 COLLECTOR_OPTIONS
                         + EARLY_COMPILATION_OPTIONS
+                        + TRIM_OPTION
                         + formatHeapOptions(heapMb / 3, heapMb)
                         + "-Xms%dm\n-XX:+AlwaysPreTouch\n".formatted(heapMb));
     }
@@ -70,7 +75,7 @@ final class JvmOptions {
     }
 
     private static int computeTargetHeapMb(ModelDefinition model) {
-        return 256 + model.switches().size() / 200;
+        return 192 + model.switches().size() / 200;
     }
 
     private static String formatHeapOptions(int youngGenerationMb, int targetHeapMb) {

@@ -88,6 +88,11 @@ public final class Replica implements LogListener {
         return replica;
     }
 
+    /** While {@code isWarmingUp}, the replica answers requests but reports that it is not ready. Thread-safe. */
+    public void setWarmingUp(boolean isWarmingUp) {
+        statusTracker.setWarmingUp(isWarmingUp);
+    }
+
     public ReplicaService getService() {
         return service;
     }

@@ -34,6 +34,7 @@ public final class StatusTracker implements CommitListener {
 
     private volatile StateSummary stateSummary = new StateSummary(0, 0, 0, null);
     private volatile FieldSummary fieldSummary = new FieldSummary(0, 0, 0, 0, 0);
+    private volatile boolean isWarmingUp;
     private boolean hasFieldChanged;
 
     /** The last entry was created no earlier than {@code createdNs} on the local clock. */
@@ -131,16 +132,14 @@ public final class StatusTracker implements CommitListener {
         FieldSummary field = fieldSummary;
         Long ageMs = getAgeMs(state);
         boolean hasQuorum = isRecent(ageMs);
-        String detail = replication.isReady() && !hasQuorum
-                ? "no entry of the last " + MAX_STATE_AGE_MS + " ms has been applied"
-                : replication.detail();
+        String detail = explainUnreadiness(replication, hasQuorum);
         return new ReplicaStatus(
                 replication.replicaId(),
                 replication.role(),
                 replication.leaderId(),
                 replication.term(),
                 replication.incarnation(),
-                replication.isReady() && hasQuorum,
+                replication.isReady() && detail.isEmpty(),
                 hasQuorum,
                 detail,
                 ageMs,
@@ -151,6 +150,20 @@ public final class StatusTracker implements CommitListener {
                 state.permitCount(),
                 (long) metrics.verificationMismatches().count(),
                 replication.members());
+    }
+
+    public void setWarmingUp(boolean isWarmingUp) {
+        this.isWarmingUp = isWarmingUp;
+    }
+
+    private String explainUnreadiness(ReplicationStatus replication, boolean hasQuorum) {
+        if (!replication.isReady()) {
+            return replication.detail();
+        }
+        if (!hasQuorum) {
+            return "no entry of the last " + MAX_STATE_AGE_MS + " ms has been applied";
+        }
+        return isWarmingUp ? "warming up" : "";
     }
 
     private static boolean isRecent(@Nullable Long ageMs) {

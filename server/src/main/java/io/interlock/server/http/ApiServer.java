@@ -63,7 +63,7 @@ public final class ApiServer implements AutoCloseable {
         eventHub = EventHub.start(service);
     }
 
-    /** Warms up the command path and then listens. Throws {@link InvalidInputException} for unusable settings. */
+    /** Starts listening. Throws {@link InvalidInputException} for unusable settings. */
     public static ApiServer start(HttpSettings settings, ReplicaService service, PrometheusMeterRegistry registry) {
         HttpServerOptions options = createOptions(settings);
         ApiServer server = new ApiServer(service);
@@ -73,13 +73,18 @@ public final class ApiServer implements AutoCloseable {
                     new Authenticator(service, settings.oidc(), server.workers)::authenticateToken,
                     () -> service.getStatus().role().name(),
                     registry);
-            WarmUp.exerciseCommandPath(server.vertx);
+
             server.startListening(options, dispatcher);
             return server;
         } catch (RuntimeException e) {
             server.close();
             throw e;
         }
+    }
+
+    /** Loads and compiles the HTTP part of the command path. Blocks for about a second. */
+    public void exerciseCommandPath() {
+        WarmUp.exerciseCommandPath(vertx);
     }
 
     /** Stops accepting requests, and gives those in progress a short time to finish. */

@@ -98,9 +98,13 @@ public final class ReplicaProcess implements AutoCloseable {
         new DiskSpaceMetrics(configuration.dataDirectory().toFile()).bindTo(registry);
         Replica replica = Replica.start(settings, environment);
         addAsynchronousShutdown(replica::stop);
+        // After a power cut a slow answer is better than none, so the warm-up delays only the readiness.
+        replica.setWarmingUp(true);
+        ApiServer apiServer = addResource(ApiServer.start(configuration.http(), replica.getService(), registry));
+        apiServer.exerciseCommandPath();
         warmUp.join();
         consensusWarmUp.join();
-        resources.add(ApiServer.start(configuration.http(), replica.getService(), registry));
+        replica.setWarmingUp(false);
         addAsynchronousShutdown(() -> CompletableFuture.completedFuture(environment.log())
                 .thenComposeAsync(ReplicatedLog::transferLeadership, environment.stateLoop()));
         LOGGER.info(
