@@ -43,6 +43,7 @@ record Iec104Wiring(DeploymentDirectory directory, Deployment deployment, ModelD
             }
         }
         if (!pointList.stations().isEmpty()) {
+            pointList.stations().values().forEach(PointListGenerator::addOverflowPoint);
             byte[] table = PointListCsv.formatTable(pointList);
             FileAccess.writeAtomically(directory.getFieldDirectory().resolve(POINT_LIST_FILE), table);
             deployment

@@ -20,6 +20,19 @@ public final class PointListGenerator {
 
     private PointListGenerator() {}
 
+    /** Gives a generated {@code station} the point with which it signals lost events. */
+    public static void addOverflowPoint(StationAddresses station) {
+        station.points()
+                .add(new PointAddress(
+                        station.station() + " event buffer",
+                        PointType.OVERFLOW,
+                        station.points().size() + 1,
+                        0,
+                        AsduType.C_DC_TA_1,
+                        NO_ADDRESS,
+                        NO_ADDRESS));
+    }
+
     /** Omits the stations that have no point. */
     public static PointList generatePointList(ModelDefinition model) {
         PointList pointList = new PointList(new LinkedHashMap<>());

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The station's end of one connection. It has the two hazards of widely used implementations: replies overtake the
- * queued events, and a full event queue overwrites its oldest entry without a sign to the gateway.
+ * queued events, and a full event queue overwrites its oldest entry. Only an overflow point tells the gateway of that.
  */
 final class GatewayConnection implements ConnectionHandler {
     private static final int MAX_QUEUED_EVENT_ASDUS = 100;
@@ -35,6 +35,7 @@ final class GatewayConnection implements ConnectionHandler {
     private Cancellable timer = () -> {};
     private String gatewayId = "";
     private long interrogationCount;
+    private boolean isOverflowSignaled;
 
     GatewayConnection(Station station, Iec104StationDriver driver, CommandResponder commands) {
         this.station = station;
@@ -85,9 +86,18 @@ final class GatewayConnection implements ConnectionHandler {
         for (byte[] event : events) {
             if (eventQueue.size() == MAX_QUEUED_EVENT_ASDUS) {
                 eventQueue.removeFirst();
+                signalOverflow();
             }
             eventQueue.add(event);
             sendQueuedEvents();
+        }
+    }
+
+    /** One signal covers all losses up to the next interrogation reply, before which the gateway trusts no reading. */
+    private void signalOverflow() {
+        if (!isOverflowSignaled) {
+            isOverflowSignaled = true;
+            driver.createOverflowEvents().forEach(this::sendAsdu);
         }
     }
 
@@ -115,6 +125,7 @@ final class GatewayConnection implements ConnectionHandler {
         long arrivalTimeNs = getTimeNs();
         station.runWhenCurrent(() -> {
             sendReply(request, Cause.ACTIVATION_CONFIRMATION, false);
+            isOverflowSignaled = false;
             driver.createInterrogationReply().forEach(this::sendAsdu);
             sendReply(request, Cause.ACTIVATION_TERMINATION, false);
             if (connection != null) {

@@ -1,6 +1,8 @@
 package io.interlock.simulator.iec104;
 
+import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
@@ -25,6 +27,7 @@ public final class Iec104StationDriver implements StationDriver {
     private final int commonAddress;
     private final InstantSource wallClock;
     private final @Nullable PointAddress[] addressesByIndex;
+    private final List<PointAddress> overflowPoints;
     private final CommandResponder commands;
     private final AsduPacker queuedEvents = new AsduPacker();
     private final List<GatewayConnection> connections = new ArrayList<>();
@@ -46,6 +49,9 @@ public final class Iec104StationDriver implements StationDriver {
         addressesByIndex = station.getPoints().stream()
                 .map(point -> addressesById.get(point.id()))
                 .toArray(PointAddress[]::new);
+        overflowPoints = addresses.points().stream()
+                .filter(point -> point.type() == PointType.OVERFLOW)
+                .toList();
         commands = new CommandResponder(station, addresses, wallClock);
         listener = network.listen(
                 station.getLoop(),
@@ -103,6 +109,14 @@ public final class Iec104StationDriver implements StationDriver {
     void removeConnection(GatewayConnection connection) {
         connections.remove(connection);
         commands.cancelSelection(connection);
+    }
+
+    List<byte[]> createOverflowEvents() {
+        AsduPacker events = new AsduPacker();
+        long timeTag = TimeTag.encodeInstant(wallClock.instant(), ZoneOffset.UTC);
+        overflowPoints.forEach(
+                point -> events.addObject(AsduType.M_SP_TB_1, new InformationObject(point.address(), 1, 0, timeTag)));
+        return events.drainAsdus(Cause.SPONTANEOUS, commonAddress);
     }
 
     List<byte[]> createInterrogationReply() {

@@ -62,15 +62,13 @@ class Iec104StationDriverTest implements ConnectionHandler {
                 events::add);
         Field unused = new Field(environment, new PointCatalog(model), IntBuffer.allocate(1), false);
         Identity identity = new Identity(Identity.Role.STATION, "A");
+        var addresses = PointListGenerator.generatePointList(model).getStation("A");
+        PointListGenerator.addOverflowPoint(addresses);
         StationHost.start(
                 environment,
                 List.of("A"),
                 station -> driver = new Iec104StationDriver(
-                        station,
-                        process.createNetwork(identity),
-                        "field:2404",
-                        PointListGenerator.generatePointList(model).getStation("A"),
-                        () -> NOW));
+                        station, process.createNetwork(identity), "field:2404", addresses, () -> NOW));
         runForMs(100);
         process.createNetwork(new Identity(Identity.Role.GATEWAY, "g1"))
                 .connect(process, "field:2404", identity, LinkLayer.FRAMING, this);
@@ -78,7 +76,7 @@ class Iec104StationDriverTest implements ConnectionHandler {
     }
 
     @Test
-    void letsAReplyOvertakeOlderEventsAndDropsEventsSilently() {
+    void letsAReplyOvertakeOlderEventsAndSignalsDroppedEventsOnce() {
         connection.setReading(false);
         for (int count = 0; count < 500; count++) {
             driver.queueUpdate(0, DOUBLE_ON);
@@ -99,6 +97,9 @@ class Iec104StationDriverTest implements ConnectionHandler {
                 .startsWith(DOUBLE_OFF, DOUBLE_ON)
                 .endsWith(DOUBLE_OFF);
         assertThat(received).hasSizeLessThan(200);
+        assertThat(received.stream().takeWhile(asdu -> asdu.cause() != Cause.INTERROGATED))
+                .filteredOn(asdu -> asdu.type() == AsduType.M_SP_TB_1)
+                .hasSize(1);
         assertThat(world.getFrameErrors()).isEmpty();
     }
 
