@@ -7,7 +7,6 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.condition.Formula.Fact;
 import io.interlock.core.topology.Command;
-import io.interlock.core.topology.Features;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.TopologyState;
@@ -130,7 +129,7 @@ final class FactTable {
                 Math.max(first, second),
                 features == 0 ? atom.features() : features,
                 true);
-        int bound = getBound(fact, negated ? Features.NONE : atom.avoidance().features(), 0);
+        int bound = getBound(fact, atom.avoidance().features(), 0);
         if (bound == Condition.SATISFIED || bound == Condition.REFUTED) {
             return (bound == Condition.SATISFIED) == negated ? Formula.FALSE : Formula.TRUE;
         }
