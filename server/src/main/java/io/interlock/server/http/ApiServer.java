@@ -34,7 +34,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** Serves the API and the console of one replica over HTTP/1.1 and HTTP/2. */
@@ -53,7 +52,7 @@ public final class ApiServer implements AutoCloseable {
     private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
     private final ExecutorService workers = createWorkers();
     private final EventHub eventHub;
-    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final ConnectionLimiter connectionLimiter = new ConnectionLimiter(MAX_CONNECTIONS);
     private final int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
     private ApiServer(ReplicaService service) {
@@ -110,7 +109,7 @@ public final class ApiServer implements AutoCloseable {
 
     private void startListening(HttpServerOptions options, RequestDispatcher dispatcher) {
         Supplier<Deployable> listener = () -> context -> vertx.createHttpServer(options)
-                .connectionHandler(this::countConnection)
+                .connectionHandler(this::admitConnection)
                 .invalidRequestHandler(RequestDispatcher::rejectInvalidRequest)
                 .requestHandler(dispatcher)
                 .listen()
@@ -127,9 +126,11 @@ public final class ApiServer implements AutoCloseable {
         }
     }
 
-    private void countConnection(HttpConnection connection) {
-        connection.closeHandler(ignored -> connectionCount.decrementAndGet());
-        if (connectionCount.incrementAndGet() > MAX_CONNECTIONS) {
+    private void admitConnection(HttpConnection connection) {
+        String address = connection.remoteAddress().hostAddress();
+        if (connectionLimiter.tryAdmitConnection(address)) {
+            connection.closeHandler(ignored -> connectionLimiter.releaseConnection(address));
+        } else {
             connection.close();
         }
     }
