@@ -62,6 +62,7 @@ public final class ReplicaWarmUp {
     private static final int STATION_COUNT = 6;
     private static final int COMMANDS_PER_ROUND = 20;
     private static final int QUERY_ROUND_COUNT = 4;
+    private static final int ROUNDS_PER_TERM = 3;
     private static final int MIN_ROUND_COUNT = 2;
     private static final int MAX_ROUND_COUNT = 150;
     private static final long MAX_DURATION_NS = MILLISECONDS.toNanos(Long.getLong(DURATION_PROPERTY, 3_000));
@@ -76,7 +77,9 @@ public final class ReplicaWarmUp {
 
             // The logging configuration drops the messages of this phase.
             loop.execute(() -> MDC.put("phase", NAME));
-            List<ReplicaService> services = startReplicas(loop, model);
+            List<Replica> replicas = startReplicas(loop, model);
+            List<ReplicaService> services =
+                    replicas.stream().map(Replica::getService).toList();
             long startNs = loop.getMonotonicTimeNs();
 
             RandomGenerator random = new SplittableRandom(1);
@@ -89,6 +92,9 @@ public final class ReplicaWarmUp {
                                 () -> runCommand(service, model, random, countByOutcome))
                         .limit(COMMANDS_PER_ROUND)
                         .toArray(CompletableFuture<?>[]::new);
+                if (round % ROUNDS_PER_TERM == 1) {
+                    startTerm(loop, replicas, LoopbackLog.TERM + round);
+                }
                 // A timeout on a busy machine only makes the warm-up less thorough.
                 CompletableFuture.allOf(commands)
                         .handleAsync((result, error) -> null, loop)
@@ -136,7 +142,15 @@ public final class ReplicaWarmUp {
                                 requestId + "-dispatch", decision.permit().id())));
     }
 
-    private static List<ReplicaService> startReplicas(EventLoop loop, ModelDefinition model) {
+    private static void startTerm(EventLoop loop, List<Replica> replicas, long term) {
+        loop.execute(() -> {
+            replicas.forEach(replica -> replica.onLeaderChange(term, LoopbackLog.LEADER_ID));
+            // The commits of the previous term are still in the queue of the loop.
+            loop.execute(() -> replicas.getFirst().onLeaderReady(term));
+        });
+    }
+
+    private static List<Replica> startReplicas(EventLoop loop, ModelDefinition model) {
         EntryContent.Account account =
                 new EntryContent.Account(new User(NAME, List.of(Role.OPERATOR), true, List.of(), false), List.of());
         byte[] snapshot = ReplicaSnapshot.encodeInitialSnapshot(
@@ -168,10 +182,7 @@ public final class ReplicaWarmUp {
             replicas.add(replica);
         }
         CompletableFuture<Void> readiness = new CompletableFuture<>();
-        loop.execute(() -> {
-            replicas.forEach(replica -> replica.onLeaderChange(LoopbackLog.TERM, LoopbackLog.LEADER_ID));
-            replicas.getFirst().onLeaderReady(LoopbackLog.TERM);
-        });
+        startTerm(loop, replicas, LoopbackLog.TERM);
         Cancellable poll = loop.schedulePeriodically(MILLISECONDS.toNanos(5), () -> {
             if (replicas.getLast().getService().getStatus().freshStationCount() == STATION_COUNT) {
                 readiness.complete(null);
@@ -179,6 +190,6 @@ public final class ReplicaWarmUp {
         });
         readiness.completeOnTimeout(null, 30, SECONDS).join();
         poll.cancel();
-        return replicas.stream().map(Replica::getService).toList();
+        return replicas;
     }
 }

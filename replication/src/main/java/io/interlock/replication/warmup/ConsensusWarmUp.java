@@ -18,11 +18,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.MDC;
 
 /** A temporary cluster of two replicas in memory, which elects a leader, commits entries and stops. */
 public final class ConsensusWarmUp {
     private static final Map<String, String> ADDRESSES = Map.of("warm-up-1", "memory:1", "warm-up-2", "memory:2");
     private static final int ENTRY_COUNT = 1_000;
+    private static final int ENTRIES_PER_TERM = 20;
     private static final byte[] PAYLOAD = new byte[200];
 
     private final List<ReplicatedLog> logs = new ArrayList<>();
@@ -34,6 +36,8 @@ public final class ConsensusWarmUp {
     public static CompletableFuture<Void> runOn(EventLoop loop) {
         ConsensusWarmUp warmUp = new ConsensusWarmUp();
         Map<String, Function<EventLoop, ConnectionHandler>> listeners = new HashMap<>();
+        // The logging configuration drops the messages of this phase.
+        loop.execute(() -> MDC.put("phase", "warm-up"));
         loop.execute(() -> ADDRESSES.forEach((id, address) -> warmUp.startReplica(
                 ReplicationSettings.of(id, address, ADDRESSES),
                 loop,
@@ -54,7 +58,7 @@ public final class ConsensusWarmUp {
         log.start(new Appender(log));
     }
 
-    /** As leader, alternates appends and reads. */
+    /** As leader, alternates appends with reads and leadership transfers. */
     private final class Appender implements LogListener {
         private final ReplicatedLog log;
         private boolean isLeader;
@@ -68,7 +72,9 @@ public final class ConsensusWarmUp {
             if (index >= ENTRY_COUNT) {
                 completion.complete(null);
             } else if (isLeader) {
-                var unused = log.awaitReadBarrier().whenComplete((result, failure) -> log.append(term, PAYLOAD));
+                CompletableFuture<Void> step =
+                        index % ENTRIES_PER_TERM == 0 ? log.transferLeadership() : log.awaitReadBarrier();
+                var unused = step.whenComplete((result, failure) -> log.append(term, PAYLOAD));
             }
         }
 
