@@ -13,6 +13,7 @@ import io.interlock.replica.clock.LogTimeBounds;
 import io.interlock.replica.commit.EncodedEntry;
 import io.interlock.replica.commit.FollowerVerifier;
 import io.interlock.replica.field.GatewayEndpoint;
+import io.interlock.replica.field.GatewayFailover;
 import io.interlock.replica.monitoring.StatusTracker;
 import io.interlock.replica.peer.PeerMessage;
 import io.interlock.replica.peer.PeerMessage.OperationRequest;
@@ -48,6 +49,7 @@ public final class Replica implements LogListener {
     private final ArchiveCopier archiveCopier;
     private final FollowerVerifier verifier;
     private final GatewayEndpoint gateways;
+    private final GatewayFailover gatewayFailover;
     private final StatusTracker statusTracker;
     private final ReplicaService service;
     private final List<Cancellable> tasks = new ArrayList<>();
@@ -69,6 +71,7 @@ public final class Replica implements LogListener {
                 loop, environment.backgroundExecutor(), environment.archive(), this::sendMessage, this::listPeerIds);
         verifier = new FollowerVerifier(loop, context.metrics());
         gateways = new GatewayEndpoint(context);
+        gatewayFailover = new GatewayFailover(environment.log(), gateways, this::sendMessage);
         statusTracker = new StatusTracker(environment, context.committed(), bounds, context.metrics());
         service = new LocalReplicaService(context, router, statusTracker);
         context.committed().addListener(gateways);
@@ -84,6 +87,8 @@ public final class Replica implements LogListener {
         replica.tasks.add(loop.schedulePeriodically(CLOCK_PROBE_INTERVAL_NS, replica.clockSynchronizer::sendProbe));
         replica.tasks.add(
                 loop.schedulePeriodically(FIELD_SUMMARY_INTERVAL_NS, replica.statusTracker::publishFieldSummary));
+        replica.tasks.add(
+                loop.schedulePeriodically(GatewayFailover.REPORT_INTERVAL_NS, replica.gatewayFailover::reportContact));
         loop.execute(() -> environment.log().start(replica));
         return replica;
     }
@@ -256,6 +261,7 @@ public final class Replica implements LogListener {
                 clockSynchronizer.handleResponse(response);
                 handleNewBound();
             }
+            case PeerMessage.GatewayContact contact -> gatewayFailover.handleContact(senderId);
             case PeerMessage.ArchiveRequest request -> {
                 // Until this replica has applied the latest restore, its archive may end with replaced entries.
                 InterlockState state = context.committed().getState();

@@ -1,6 +1,7 @@
 package io.interlock.replication;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's view of a replicated log of opaque entries. Call its methods on the application loop; futures
@@ -48,7 +49,12 @@ public interface ReplicatedLog {
     CompletableFuture<Void> removeMember(String replicaId);
 
     /** Transfers leadership to the most up-to-date ready voter. Completes at once on a replica that does not lead. */
-    CompletableFuture<Void> transferLeadership();
+    default CompletableFuture<Void> transferLeadership() {
+        return transferLeadershipTo(null);
+    }
+
+    /** As {@link #transferLeadership}, but only to {@code replicaId} unless that is null. */
+    CompletableFuture<Void> transferLeadershipTo(@Nullable String replicaId);
 
     /** Stops the replica and releases its storage. Thread-safe; the future completes on any thread. */
     CompletableFuture<Void> stop();

@@ -36,11 +36,15 @@ public final class GatewayEndpoint implements CommitListener {
     /** Silence is counted in heartbeats and not in time, so that a pause of this process disconnects nobody. */
     private static final int MAX_SILENT_HEARTBEATS = 50;
 
+    /** The silence of all gateways after which the readings have expired. Gateways send a keep-alive four times as often. */
+    private static final int ISOLATED_HEARTBEATS = 20;
+
     private final ReplicaContext context;
     private final Map<String, GatewaySession> sessionByGateway = new TreeMap<>();
 
     private @Nullable Leadership leadership;
     private long nextProblemLogNs;
+    private long heartbeatsWithoutContact = ISOLATED_HEARTBEATS;
 
     private record Leadership(Sequencer sequencer, CatalogProvider catalog, StreamSelector streams) {}
 
@@ -73,6 +77,14 @@ public final class GatewayEndpoint implements CommitListener {
                 new StreamSelector(
                         station -> sequencer.getSpeculativeState().findStationEpoch(station), this::requestSnapshot));
         sessionByGateway.values().forEach(this::initializeSession);
+    }
+
+    public boolean hasRecentContact() {
+        return heartbeatsWithoutContact < ISOLATED_HEARTBEATS / 2;
+    }
+
+    public boolean isIsolated() {
+        return heartbeatsWithoutContact >= ISOLATED_HEARTBEATS;
     }
 
     public void stopLeading() {
@@ -113,6 +125,7 @@ public final class GatewayEndpoint implements CommitListener {
     }
 
     void handleMessage(GatewaySession session, GatewayToReplica message, int frameBytes) {
+        heartbeatsWithoutContact = 0;
         if (message instanceof GatewayToReplica.KeepAlive) {
             session.sendMessage(new ReplicaToGateway.KeepAliveReply());
         } else if (leadership != null && message instanceof GatewayToReplica.CatalogRequest) {
@@ -217,6 +230,7 @@ public final class GatewayEndpoint implements CommitListener {
     }
 
     private void checkSessions() {
+        heartbeatsWithoutContact++;
         for (GatewaySession session : sessionByGateway.values()) {
             sendHeartbeat(session);
             if (session.countSilentInterval() > MAX_SILENT_HEARTBEATS) {

@@ -11,6 +11,7 @@ import java.util.List;
     @JsonSubTypes.Type(value = PeerMessage.OperationResponse.class, name = "operationResponse"),
     @JsonSubTypes.Type(value = PeerMessage.ClockRequest.class, name = "clockRequest"),
     @JsonSubTypes.Type(value = PeerMessage.ClockResponse.class, name = "clockResponse"),
+    @JsonSubTypes.Type(value = PeerMessage.GatewayContact.class, name = "gatewayContact"),
     @JsonSubTypes.Type(value = PeerMessage.ArchiveRequest.class, name = "archiveRequest"),
     @JsonSubTypes.Type(value = PeerMessage.ArchiveResponse.class, name = "archiveResponse")
 })
@@ -31,6 +32,9 @@ public sealed interface PeerMessage {
 
     /** Reports the log time of {@code term} at an instant after {@code request} arrived. */
     record ClockResponse(ClockRequest request, long term, long logTimeMs) implements PeerMessage {}
+
+    /** Tells the leader that a gateway reaches the sender, in case none reaches the leader. */
+    record GatewayContact() implements PeerMessage {}
 
     /** Asks for the archive entries that follow {@code afterVersion}, up to {@code lastVersion}. */
     record ArchiveRequest(long afterVersion, long lastVersion) implements PeerMessage {}

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** One end of an in-memory log that commits every append at once on both ends. */
 final class LoopbackLog implements ReplicatedLog {
@@ -65,7 +66,7 @@ final class LoopbackLog implements ReplicatedLog {
     }
 
     @Override
-    public CompletableFuture<Void> transferLeadership() {
+    public CompletableFuture<Void> transferLeadershipTo(@Nullable String successorId) {
         return refuseChange();
     }
 

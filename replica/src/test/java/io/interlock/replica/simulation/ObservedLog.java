@@ -77,8 +77,8 @@ final class ObservedLog implements ReplicatedLog, LogListener {
     }
 
     @Override
-    public CompletableFuture<Void> transferLeadership() {
-        return log.transferLeadership();
+    public CompletableFuture<Void> transferLeadershipTo(String replicaId) {
+        return log.transferLeadershipTo(replicaId);
     }
 
     @Override

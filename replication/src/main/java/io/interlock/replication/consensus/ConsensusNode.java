@@ -171,11 +171,11 @@ final class ConsensusNode implements PeerListener {
         leadership.changeMember(change, result);
     }
 
-    void transferLeadership(CompletableFuture<Void> result) {
+    void transferLeadership(@Nullable String successorId, CompletableFuture<Void> result) {
         if (leadership == null) {
             result.complete(null);
         } else {
-            leadership.startTransfer(result);
+            leadership.startTransfer(successorId, result);
         }
     }
 

@@ -81,9 +81,9 @@ final class Leadership {
         membershipChanges.requestChange(change, result);
     }
 
-    void startTransfer(CompletableFuture<Void> result) {
+    void startTransfer(@Nullable String successorId, CompletableFuture<Void> result) {
         checkNoTransfer();
-        Peer target = findSuccessor();
+        Peer target = findSuccessor(successorId);
         if (target == null) {
             throw new ReplicationException(ReplicationException.Kind.UNAVAILABLE, "no other voter is ready to lead");
         }
@@ -140,10 +140,10 @@ final class Leadership {
         previousTickCommitIndex = raft.getCommitIndex();
         slowDiskTicks = Math.clamp(slowDiskTicks + (isDiskBehind ? 1 : -1), 0, SLOW_DISK_TICKS);
         String reason = findHandOverReason(isInstallingSnapshot);
-        if (reason != null && findSuccessor() != null) {
+        if (reason != null && findSuccessor(null) != null) {
             LOGGER.warn("{} transfers leadership: {}", raft.getSelf(), reason);
             slowDiskTicks = 0;
-            startTransfer(new CompletableFuture<>());
+            startTransfer(null, new CompletableFuture<>());
         }
     }
 
@@ -161,8 +161,10 @@ final class Leadership {
         return !isRegistered && raft.canChangeMembership() ? "it was removed" : null;
     }
 
-    private @Nullable Peer findSuccessor() {
+    private @Nullable Peer findSuccessor(@Nullable String requiredId) {
         return quorums.listConnectedVoters().stream()
+                .filter(peer -> requiredId == null
+                        || requiredId.equals(peer.getMemberId().replicaId()))
                 .filter(peer -> peer.isResponsive() && peer.getState().isReady())
                 .max(Comparator.comparingLong(peer -> shipper.getAcceptedIndex(peer.getMemberId())))
                 .orElse(null);

@@ -112,8 +112,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public CompletableFuture<Void> transferLeadership() {
-        return submitRequest(ConsensusNode::transferLeadership);
+    public CompletableFuture<Void> transferLeadershipTo(@Nullable String successorId) {
+        return submitRequest((target, result) -> target.transferLeadership(successorId, result));
     }
 
     @Override

@@ -256,6 +256,21 @@ class ScriptedExecutionTest {
     }
 
     @Test
+    void leaderThatNoGatewayReachesHandsOverToTheFollowerThatOneDoes() {
+        SimulatedReplica reachable = group.getFollowers().getLast();
+        for (SimulatedReplica replica : group.getReplicas()) {
+            if (!replica.equals(reachable)) {
+                SimulatedCluster.GATEWAYS.forEach(gateway -> cluster.world.partition(gateway, replica.getId()));
+            }
+        }
+
+        cluster.runForMs(4_000);
+
+        assertThat(group.getLeader()).isSameAs(reachable);
+        assertThat(submitClose("A.SPARE", false).outcome()).isEqualTo(Outcome.PERMITTED);
+    }
+
+    @Test
     void gatewayThatAwaitsACatalogReconnectsAfterAPowerCut() {
         EncodedModel model = ModelCodec.encodeModel(
                 SimulatedCluster.createNetwork().addNodes("new").buildDefinition());
