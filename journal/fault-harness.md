@@ -1,0 +1,99 @@
+# Fault harness
+
+The guarantees needed a check on real processes by someone who had not written them. [docs/guarantees.md](../docs/guarantees.md)
+lists the promises and describes the harness.
+
+## Design
+
+The checker cannot know when a decision was made, or which reports the leader had then.
+
+| Option | Verdict |
+| --- | --- |
+| Count the simulator's accidents | Too weak. The planted bug "age from arrival" gave 8 unsafe permits and no accident. |
+| Replay the service's log | That is `audit verify`. It trusts the logged readings, and passed with the same bug. |
+| Bound each decision's time by sends, replies and version order, and judge it on the simulator's record | Chosen. A point that changed in the last 2 s may have either value, so each report is a proof. |
+
+The workload changes reports but never moves a contact, so that every accident is the service's fault. The registered
+peer addresses stay unbound, because replicas dial them in addition to the configured ones and would bypass the proxies.
+
+Wrong turn: with up to 4,000 concurrent scenarios, a 63 s outage left so many retries that the harness ran out of file
+descriptors and saw 20 s latencies for minutes. That run was stopped in its seventh fault. Each scenario now has its own
+limit, 200 for random commands, so the load is open loop only while fewer than that are unfinished.
+
+## Runs
+
+All ran on a shared 32-core machine, at a load average of 60 to 100 except the last (30 to 55).
+
+| Commit | Options | Result |
+| --- | --- | --- |
+| `76b27e8` | defaults: 200 faults, 420 stations, 5 replicas, 50% IEC 104, 150,000 updates/s | failed: findings 1 and 3 |
+| `76b27e8` | 24 mostly disk faults, 12 stations, 3 replicas, seed 2 | failed: finding 2 |
+| after `28b496a` | 60 station, gateway, leader and clock faults, 12 stations, all IEC 104, seed 3 | passed |
+| `52c4f40` | 20 times `CORRUPT_ARCHIVE`, 12 stations, seed 2 | passed |
+| `0280e50` | defaults, but `--faults 10 --kinds DELAY_TELEMETRY,HOLD_DISPATCHES,PAUSE_GATEWAYS,OVERLOAD --skip-expiry` | passed; slowest recovery 0.51 s |
+
+The 200-fault run lasted 2,275 s, with 243,545 decisions and 54,108 movements. It precedes the fixes below.
+
+| Promise | Cases | Violations |
+| --- | --- | --- |
+| `DURABLE_DECISIONS` | 1,247,250 | 0 |
+| `ONE_VERSION_ORDER` | 243,545 | 0 |
+| `IDEMPOTENT_REQUESTS` | 434,634 | 0 |
+| `SAFE_PERMITS` | 118,360 | 0 |
+| `FRESH_READINGS` | 677 | 0 |
+| `OPENING_EXCEPTION` | 200 | 0 |
+| `NO_ACCIDENTS` | 108,216 | 0 |
+| `SINGLE_USE` | 74,486 | 0 |
+| `LOGGED_TIMELY_EXECUTION` | 54,108 | 0 |
+| `EXPIRY` | 2,067 | 0 |
+| `SECTION_CHANGE` | 2,239 | 1 |
+| `MODEL_CHANGE` | 81 | 0 |
+| `OVERRIDES` | 4,442 | 0 |
+| `TAGS` | 166,015 | 0 |
+| `AUDIT` | 11 | 0 |
+| `NO_CRASH` | 578,058 | 0 |
+| `RECOVERY` | 200 | 6 |
+| `PROGRESS` | 3 | 0 |
+
+The median recovery took 0.07 s. It is counted from the opening of a restarted replica's HTTP port. The start before that
+took 11 to 31 s on this machine, so counted from the launch, a restart of a majority would miss the 5 s limit. A replica
+logs its warm-up as lasting 4 to 9 s of that.
+
+## Findings
+
+**1. A stale grid stayed stale.** All six slow recoveries (5.3 to 25 s) followed a fault that made every station unknown.
+In the two that were traced, the leader then made a few decisions a second, and telemetry waited behind them. The first
+guess, slow rules on unknown readings, was wrong: a breaker opening took 1.1 ms. With 40 outstanding permits it took
+290 ms, 91% of it in the conflict search. One work budget for the whole command brought that to 2.2 ms, and the sequencer
+now lets telemetry pass after a slow request.
+
+**2. A replica served an archive with a hole.** After its `MANIFEST` was truncated, RocksDB opened without the old table
+but replayed its write-ahead log, so the last version looked current. The replica became ready without 5,293 of 16,193
+decisions; the other replicas had them. A flipped byte in a table also passed the start, and halted the replica later. A
+replica now verifies its archive at start and copies a damaged one again.
+
+**3. A change and a change back was missed over IEC 104**, once, during overload. The simulated station dropped events
+from a full queue without a signal, against the documented assumption. Twelve stations at 400,000 updates/s reproduced it
+in 5 of 33 cases. With an overflow point it was 0 of 22. The saturated stations then count as unknown, so that run failed
+`PROGRESS`: no earthing switch closed. A real station without such a point has the same gap, and so has a backlog of more
+than 2 s that does not overflow. The docs state both.
+
+**4. Openings are refused when most stations are unknown.** With 40 issued permits, `PERMIT_CONFLICT` refused 1 of 60
+breaker openings at 10% stale stations, 21 at 50% and all 60 at 100%, before and after fix 1. This narrows the exception
+for load-breaking devices, and `OPENING_EXCEPTION` does not detect it. It was left as a documented limit: openings are
+deliberately subject to conflicts, and an issued permit ends within 30 s.
+
+## Planted bugs
+
+Each is a patched class ahead of the service's own, with 12 stations and two faults.
+
+| Bug | Violations |
+| --- | --- |
+| No conflict check | 4 `SAFE_PERMITS`, 6 `NO_ACCIDENTS`, 3 `AUDIT` |
+| Age from arrival | 12 `FRESH_READINGS`, 8 `SAFE_PERMITS` |
+| Reply before commit | 136 `DURABLE_DECISIONS`, 81 `ONE_VERSION_ORDER`, 30 `IDEMPOTENT_REQUESTS`, 10 `SINGLE_USE`, 1 `MODEL_CHANGE` |
+
+## Review of a changed test
+
+`DurabilityPromisesTest` now ignores `replayed` when it compares a reply with the logged decision. That is as strict for
+durability: the flag describes the reply to a retry, and every logged field is still compared.
