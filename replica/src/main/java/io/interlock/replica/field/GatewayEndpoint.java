@@ -19,6 +19,7 @@ import io.interlock.replica.sequencer.Sequencer;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Framing;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -66,8 +67,7 @@ public final class GatewayEndpoint implements CommitListener {
                                 framing,
                                 () -> new GatewaySession(this, loop)),
                 loop.schedulePeriodically(HEARTBEAT_INTERVAL_NS, this::checkSessions),
-                loop.schedulePeriodically(
-                        RESEND_INTERVAL_NS, () -> sessionByGateway.values().forEach(this::resendCommands)));
+                loop.schedulePeriodically(RESEND_INTERVAL_NS, () -> resendCommands(sessionByGateway.values())));
     }
 
     /** Announces the leader. An entry of its term must be committed. */
@@ -76,7 +76,7 @@ public final class GatewayEndpoint implements CommitListener {
                 sequencer,
                 new StreamSelector(
                         station -> sequencer.getSpeculativeState().findStationEpoch(station), this::requestSnapshot));
-        sessionByGateway.values().forEach(this::initializeSession);
+        initializeSessions(sessionByGateway.values());
     }
 
     public boolean hasRecentContact() {
@@ -101,10 +101,7 @@ public final class GatewayEndpoint implements CommitListener {
             leadership = createLeadership(leadership.sequencer(), leadership.streams());
             sessionByGateway.values().forEach(this::sendHeartbeat);
         }
-        for (FieldCommand command : effects.fieldCommands()) {
-            byte[] frame = BinaryCodec.encode(new ReplicaToGateway.DeliverCommand(command));
-            sessionByGateway.values().forEach(session -> session.sendFrame(frame));
-        }
+        sendCommands(effects.fieldCommands(), sessionByGateway.values());
     }
 
     @Override
@@ -115,7 +112,7 @@ public final class GatewayEndpoint implements CommitListener {
         if (replaced != null) {
             replaced.close("the gateway opened a new connection");
         }
-        initializeSession(session);
+        initializeSessions(List.of(session));
     }
 
     void removeSession(GatewaySession session) {
@@ -214,18 +211,22 @@ public final class GatewayEndpoint implements CommitListener {
         }
     }
 
-    private void initializeSession(GatewaySession session) {
-        sendHeartbeat(session);
-        resendCommands(session);
+    private void initializeSessions(Collection<GatewaySession> sessions) {
+        sessions.forEach(this::sendHeartbeat);
+        resendCommands(sessions);
     }
 
     /** A command or its status may have been lost after the commit. A station answers a duplicate with the status. */
-    private void resendCommands(GatewaySession session) {
+    private void resendCommands(Collection<GatewaySession> sessions) {
         if (leadership != null) {
-            context.committed()
-                    .getState()
-                    .getUnresolvedCommands()
-                    .forEach(command -> session.sendMessage(new ReplicaToGateway.DeliverCommand(command)));
+            sendCommands(context.committed().getState().getUnresolvedCommands(), sessions);
+        }
+    }
+
+    private static void sendCommands(List<FieldCommand> commands, Collection<GatewaySession> sessions) {
+        for (FieldCommand command : commands) {
+            byte[] frame = BinaryCodec.encode(new ReplicaToGateway.DeliverCommand(command));
+            sessions.forEach(session -> session.sendFrame(frame));
         }
     }
 
