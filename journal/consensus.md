@@ -38,4 +38,29 @@ profile it. Pipelining and the parallel sync were not measured separately.
 
 **What failed.** One 30 MB entry cost the leader its term, because it was fragmented and encoded on the consensus loop. With
 those copies on the caller's and the writer's threads, five such entries committed under one leader in a median of 305 ms. Entries
-behind a large one still wait for it, so the replica uploads models in small entries.
+behind a large one still wait for it.
+
+## Independent review
+
+A second reading of `replication` and `replica` found no way to lose or diverge a committed log entry within the stated
+assumptions. It found these faults around the log, which the random simulation had not reported.
+
+| Finding | Effect | Test |
+| --- | --- | --- |
+| A replica that lost only its log kept its archive through a forced recovery | It kept replaced entries, and skipped new decisions with the same versions | `ReplicaServiceTest.forcedRecoveryRemoves...` |
+| The survivor's archive was ahead of its log | Forced recovery halted | the same |
+| A replica that was installing a snapshot could be elected | No service until its archive copy ended | `FailoverTest.handsOverWhileTheElected...` |
+| MicroRaft refuses a read before the leader's first commit, and we dropped it | Reads and rejections waited 500 ms | `FailoverTest.answersAReadThatArrives...` |
+| The archive copy had a fixed 500 ms timeout | On a slow link, duplicates queued ahead of each next chunk | `ArchiveCopierTest` |
+| A leader that no gateway reached stayed the leader | All stations unknown until an administrator acted | `ScriptedExecutionTest.leaderThatNoGateway...` |
+
+The first attempt at the first row cut the archive at the restore entry. The test failed: the new history starts one entry
+earlier, with the start of the term.
+
+Not fixed: a disk that is rolled back to a time when it was the only voter elects itself. A leader whose state thread hangs
+is replaced only by the 10 s watchdog.
+
+**A tenfold model proposal** (88 MB of JSON, one entry) ran once beside a closed-loop client on a follower, without field
+updates, at a load average of about 45. The slowest answer took 186 ms during the proposal and 58 ms during the activation, so the
+entry stays unchunked. The proposal caused two elections at a timeout of 50 ms, probably through collector pauses, which reach
+70-80 ms while such a model loads. Large models therefore get 100 ms; the run was not repeated with that.

@@ -32,7 +32,7 @@ They broke no safety check. One failed the liveness check (the third row), and p
 
 A test also requires that the accident checker fires when `UNSYNCHRONIZED_PARALLEL` is not checked.
 
-## Two checks that were wrong
+## Two checks that were changed after they failed
 
 - "A command starts within 4 s of its decision" failed 22 of 300 seeds, all with a breaker opening, up to 10 s late. An opening
   may go to a stale station, whose clock the leader knows only to within the age of its last echo, and a lower bound would make
@@ -40,3 +40,14 @@ A test also requires that the accident checker fires when `UNSYNCHRONIZED_PARALL
   2 s: tighter than before for a fresh station, and looser for a stale one.
 - The liveness phase sent its commands at the instant of healing. In seed 193, one went to a station that had just restarted, and
   so reserved its device, as the design requires. The commands now start 2 s later, with the same 5 s limit from healing.
+
+### Independent review of both changes
+
+Neither replacement was as strict as the original, and both are now restored.
+
+- **Command start.** The new bound had no upper limit and trusted the age that the service had logged. That hid a real bug: a
+  31 s jump of log time counted as age, and extended the deadline at the station. The service now excludes jumps. The check is
+  the logged age plus 2 s, and never more than 4 s.
+- **Liveness.** The explanation of seed 193 is right, and the later commands have less time, not more. But the change exempted
+  every command of the first 2 s, not only those for a restarted station. A second device in each station is now closed at the
+  instant of healing. It must move within 5 s, unless its logged command names a station epoch that has ended.

@@ -15,7 +15,7 @@ All figures here come from a 32-core machine shared with other builds (load aver
 | State behind uncommitted entries | A copy taken at takeover; the leader applies each entry twice | One state with an undo log: every mutation needs an inverse, and reads must hide uncommitted changes |
 | Batching | Whatever one pass of the event loop decided, at most 32 requests or 1 ms | A timer: it adds its period to every answer on a quiet day |
 | Old idempotency keys | A synchronous archive lookup behind two in-memory overlays | An asynchronous lookup: two more thread hand-offs, and a race with the archive writer |
-| Model proposals | One entry, compiled in the background before it is decided | Chunks paced by commits: not needed at 420 stations (below); not measured at 4,200 |
+| Model proposals | One entry, compiled in the background before it is decided | Chunks paced by commits: not needed at 420 stations (below); nor at 4,200 (consensus.md) |
 | An exception while deciding | Rebuild the speculative state and fail the request | Halt: the request is forwarded again and stops every leader in turn |
 
 A rejection (4xx) has no entry, so no commit proves that its leader still leads. A deposed leader would answer "no such permit"

@@ -23,9 +23,15 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the certificates, configuration files and initial replica data of a new cluster. */
 public final class ClusterInitializer {
+    /** While a model this large is compiled, collector pauses can exceed the default leader timeout. */
+    private static final int LARGE_MODEL_SWITCH_COUNT = 100_000;
+
+    private static final int LARGE_MODEL_LEADER_TIMEOUT_MS = 100;
+
     static final Path TLS_DIRECTORY = Path.of("tls");
 
     private final DeploymentDirectory directory;
@@ -109,7 +115,7 @@ public final class ClusterInitializer {
                 replica.getLinkAddress(),
                 http,
                 null,
-                deployment.leaderTimeoutMs(),
+                selectLeaderTimeoutMs(),
                 null,
                 null,
                 null,
@@ -160,5 +166,12 @@ public final class ClusterInitializer {
 
     private Map<String, String> mapAddresses(Function<Host, String> addressGetter) {
         return new TreeMap<>(deployment.replicas().stream().collect(Collectors.toMap(Host::id, addressGetter)));
+    }
+
+    private @Nullable Integer selectLeaderTimeoutMs() {
+        if (deployment.leaderTimeoutMs() == null && model.switches().size() > LARGE_MODEL_SWITCH_COUNT) {
+            return LARGE_MODEL_LEADER_TIMEOUT_MS;
+        }
+        return deployment.leaderTimeoutMs();
     }
 }
