@@ -1,5 +1,6 @@
 package io.interlock.archive;
 
+import static io.interlock.core.Ranges.checkRange;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
@@ -26,9 +27,7 @@ public record DecisionQuery(
     public static final DecisionQuery ALL = new DecisionQuery(null, null, null, null, null, null, MAX_LIMIT, null);
 
     public DecisionQuery {
-        if (limit < 1 || limit > MAX_LIMIT) {
-            throw new InvalidInputException("limit is " + limit + ", expected 1 to " + MAX_LIMIT);
-        }
+        checkRange("limit", limit, 1, MAX_LIMIT);
         if (cursor != null && !cursor.matches("[0-9a-f]{32}")) {
             throw new InvalidInputException("cursor is not the nextCursor of an earlier page");
         }

@@ -1,5 +1,6 @@
 package io.interlock.archive;
 
+import io.interlock.core.api.Sha256;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -10,12 +11,8 @@ final class HashChain {
     private HashChain() {}
 
     static byte[] computeHash(byte[] previousHash, byte[] payload) {
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            digest.update(previousHash);
-            return digest.digest(payload);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("the JVM has no SHA-256 provider", e);
-        }
+        MessageDigest digest = Sha256.createDigest();
+digest.update(previousHash);
+return digest.digest(payload);
     }
 }

@@ -1,5 +1,6 @@
 package io.interlock.client;
 
+import static io.interlock.protocol.http.PathSegments.encodeSegment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -35,10 +36,6 @@ final class Caller {
     Caller(InterlockClient client, String token) {
         this.client = client;
         this.token = token;
-    }
-
-    static String encodeSegment(String text) {
-        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 
     static String encodeQuery(Map<String, String> parameters) {

@@ -2,7 +2,7 @@ package io.interlock.client;
 
 import static io.interlock.client.Caller.createRequestId;
 import static io.interlock.client.Caller.encodeQuery;
-import static io.interlock.client.Caller.encodeSegment;
+import static io.interlock.protocol.http.PathSegments.encodeSegment;
 
 import io.interlock.client.ApiCall.RetryPolicy;
 import io.interlock.core.api.Acknowledgement;

@@ -1,5 +1,7 @@
 package io.interlock.deployment;
 
+import io.interlock.transport.Addresses;
+import static io.interlock.core.Ranges.checkRange;
 import io.interlock.core.InvalidInputException;
 import java.util.HashSet;
 import java.util.List;
@@ -51,10 +53,7 @@ public record Deployment(
         public static final int PORT_COUNT = 3;
 
         public Host {
-            if (basePort < 1 || basePort > 65_536 - PORT_COUNT) {
-                throw new InvalidInputException(
-                        "the port of %s is %d, expected 1 to %d".formatted(id, basePort, 65_536 - PORT_COUNT));
-            }
+            checkRange("the port of " + id, basePort, 1, 65_536 - PORT_COUNT);
         }
 
         /** Returns the address of a replica's API, a gateway's metrics or the simulator's control API. */
@@ -73,7 +72,7 @@ public record Deployment(
         }
 
         boolean isLoopback() {
-            return hostName.matches("localhost|127(\\.\\d+){3}|::1");
+            return Addresses.isLoopbackLiteral(hostName);
         }
 
         String formatAddress(int port) {

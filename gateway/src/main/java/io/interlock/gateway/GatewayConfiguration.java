@@ -1,5 +1,6 @@
 package io.interlock.gateway;
 
+import static io.interlock.core.Ranges.checkNumber;
 import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.link.LinkParameters;
 import io.interlock.transport.Addresses;
@@ -126,17 +127,11 @@ public record GatewayConfiguration(
             @Nullable Integer interrogationIntervalMs,
             @Nullable Integer maxStationUpdatesPerSecond) {
         public Tuning {
-            checkRange("eventLoopCount", eventLoopCount, 1, 256);
-            checkRange("batchIntervalMs", batchIntervalMs, 1, 250);
-            checkRange("probeIntervalMs", probeIntervalMs, 20, 1000);
-            checkRange("interrogationIntervalMs", interrogationIntervalMs, 100, 500);
-            checkRange("maxStationUpdatesPerSecond", maxStationUpdatesPerSecond, 1000, Integer.MAX_VALUE);
-        }
-
-        private static void checkRange(String field, @Nullable Integer value, int minimum, int maximum) {
-            if (value != null && (value < minimum || value > maximum)) {
-                throw new InvalidInputException(field + " is " + value + ", expected " + minimum + " to " + maximum);
-            }
+            checkNumber("eventLoopCount", eventLoopCount, 1, 256);
+            checkNumber("batchIntervalMs", batchIntervalMs, 1, 250);
+            checkNumber("probeIntervalMs", probeIntervalMs, 20, 1000);
+            checkNumber("interrogationIntervalMs", interrogationIntervalMs, 100, 500);
+            checkNumber("maxStationUpdatesPerSecond", maxStationUpdatesPerSecond, 1000, Integer.MAX_VALUE);
         }
 
         int getEventLoopCount() {

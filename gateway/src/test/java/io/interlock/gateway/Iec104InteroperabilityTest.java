@@ -1,5 +1,7 @@
 package io.interlock.gateway;
 
+import static io.interlock.core.testing.Polling.waitUntil;
+import static io.interlock.transport.TestPorts.findFreePort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -143,19 +145,5 @@ class Iec104InteroperabilityTest {
         List<String> lines = process.inputReader(UTF_8).lines().toList();
         assertThat(process.waitFor()).as("exit code of " + command[0]).isZero();
         return lines;
-    }
-
-    private static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
-    }
-
-    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-        long startNs = System.nanoTime();
-        while (!condition.getAsBoolean()) {
-            assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(60));
-            Thread.sleep(10);
-        }
     }
 }

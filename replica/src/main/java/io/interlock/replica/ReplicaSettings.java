@@ -1,5 +1,6 @@
 package io.interlock.replica;
 
+import static io.interlock.core.Ranges.checkNumber;
 import io.interlock.core.InvalidInputException;
 
 /**
@@ -21,9 +22,9 @@ public record ReplicaSettings(
     public static final int DEFAULT_MAX_PENDING_REQUESTS_PER_USER = 2_048;
 
     public ReplicaSettings {
-        checkRange("liveVoltagePercent", liveVoltagePercent, 1, 80);
-        checkRange("requestTimeoutMs", requestTimeoutMs, 50, 30_000);
-        checkRange("maxPendingRequestsPerUser", maxPendingRequestsPerUser, 1, 100_000);
+        checkNumber("liveVoltagePercent", liveVoltagePercent, 1, 80);
+        checkNumber("requestTimeoutMs", requestTimeoutMs, 50, 30_000);
+        checkNumber("maxPendingRequestsPerUser", maxPendingRequestsPerUser, 1, 100_000);
     }
 
     /** Returns the default settings. */
@@ -34,11 +35,5 @@ public record ReplicaSettings(
                 DEFAULT_LIVE_VOLTAGE_PERCENT,
                 DEFAULT_REQUEST_TIMEOUT_MS,
                 DEFAULT_MAX_PENDING_REQUESTS_PER_USER);
-    }
-
-    private static void checkRange(String name, Number value, int minimum, int maximum) {
-        if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
-            throw new InvalidInputException(name + " is " + value + ", expected " + minimum + " to " + maximum);
-        }
     }
 }

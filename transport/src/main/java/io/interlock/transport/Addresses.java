@@ -1,12 +1,16 @@
 package io.interlock.transport;
 
+import java.net.UnknownHostException;
+import java.net.InetAddress;
+import java.util.Arrays;
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses {@code host:port} addresses. */
+/** Parses, resolves and classifies {@code host:port} addresses. */
 public final class Addresses {
     private static final Pattern ADDRESS = Pattern.compile("(?:\\[(?<ipv6>.+)]|(?<host>[^:/\\s]+)):(?<port>\\d{1,5})");
+    private static final Pattern LOOPBACK_LITERAL = Pattern.compile("localhost|::1|127(\\.\\d+){3}");
 
     private Addresses() {}
 
@@ -24,5 +28,19 @@ public final class Addresses {
     @SuppressWarnings("AddressSelection") // A peer is one host; redundancy comes from several peers.
     public static InetSocketAddress resolve(InetSocketAddress address) {
         return new InetSocketAddress(address.getHostString(), address.getPort());
+    }
+
+    /** Returns whether {@code host} is a loopback address on every machine. Does no name lookup. */
+    public static boolean isLoopbackLiteral(String host) {
+        return LOOPBACK_LITERAL.matcher(host).matches();
+    }
+
+    /** Returns whether {@code host} resolves to loopback addresses only. Blocks for the name lookup. */
+    public static boolean isLoopback(String host) {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
+        } catch (UnknownHostException e) {
+            return false;
+        }
     }
 }

@@ -36,10 +36,8 @@ class NettyNetworkTest {
     private Cancellable listener;
 
     @BeforeEach
-    void startListener() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0)) {
-            address = "127.0.0.1:" + socket.getLocalPort();
-        }
+    void startListener() {
+address = "127.0.0.1:" + TestPorts.findFreePort();
         listener = createNetwork(authority, GATEWAY).listen(loop, address, FRAMING, () -> server);
     }
 

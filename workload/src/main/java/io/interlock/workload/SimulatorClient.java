@@ -1,5 +1,7 @@
 package io.interlock.workload;
 
+import io.interlock.client.ClientVertx;
+import static io.interlock.protocol.http.PathSegments.encodeSegment;
 import io.interlock.client.ClusterFile;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.protocol.codec.Json;
@@ -37,10 +39,7 @@ import java.util.concurrent.CompletionException;
 public final class SimulatorClient implements AutoCloseable {
     private static final long TIMEOUT_MS = 60_000;
 
-    private final Vertx vertx = Vertx.vertx(new VertxOptions()
-            .setEventLoopPoolSize(1)
-            .setUseDaemonThread(true)
-            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    private final Vertx vertx = ClientVertx.createInstance();
     private final HttpClient httpClient;
     private final ClusterFile cluster;
 
@@ -54,23 +53,23 @@ public final class SimulatorClient implements AutoCloseable {
     }
 
     public void updateDevice(String deviceId, DeviceUpdate update) {
-        sendJson(HttpMethod.PUT, "/devices/" + encodeId(deviceId), update);
+        sendJson(HttpMethod.PUT, "/devices/" + encodeSegment(deviceId), update);
     }
 
     public void updateSensor(String sensorId, SensorUpdate update) {
-        sendJson(HttpMethod.PUT, "/sensors/" + encodeId(sensorId), update);
+        sendJson(HttpMethod.PUT, "/sensors/" + encodeSegment(sensorId), update);
     }
 
     public void updateStation(String stationId, StationUpdate update) {
-        sendJson(HttpMethod.PUT, "/stations/" + encodeId(stationId), update);
+        sendJson(HttpMethod.PUT, "/stations/" + encodeSegment(stationId), update);
     }
 
     public void restartStation(String stationId, RestartRequest request) {
-        sendJson(HttpMethod.POST, "/stations/" + encodeId(stationId) + "/restart", request);
+        sendJson(HttpMethod.POST, "/stations/" + encodeSegment(stationId) + "/restart", request);
     }
 
     public void dropLinks(String stationId, DropLinksRequest request) {
-        sendJson(HttpMethod.POST, "/stations/" + encodeId(stationId) + "/drop-links", request);
+        sendJson(HttpMethod.POST, "/stations/" + encodeSegment(stationId) + "/drop-links", request);
     }
 
     /** Applies {@code update}, and returns the resulting settings. */
@@ -83,7 +82,7 @@ public final class SimulatorClient implements AutoCloseable {
     }
 
     public DeviceState getDeviceState(String deviceId) {
-        return getResource("/devices/" + encodeId(deviceId), DeviceState.class);
+        return getResource("/devices/" + encodeSegment(deviceId), DeviceState.class);
     }
 
     public ModelDefinition getModel() {
@@ -140,9 +139,5 @@ public final class SimulatorClient implements AutoCloseable {
                 .compose(body -> response.statusCode() == 200
                         ? Future.succeededFuture(body)
                         : Future.failedFuture(new IOException("HTTP " + response.statusCode() + " " + body)));
-    }
-
-    private static String encodeId(String id) {
-        return URLEncoder.encode(id, StandardCharsets.UTF_8).replace("+", "%20");
     }
 }

@@ -1,5 +1,6 @@
 package io.interlock.cli.audit;
 
+import io.interlock.core.ControlCharacters;
 import io.interlock.archive.audit.AuditReport;
 import io.interlock.archive.audit.DecisionExplanation;
 import io.interlock.core.api.Decision;
@@ -79,6 +80,6 @@ final class AuditText {
 
     /** Control characters in users' text must not reach the terminal. */
     private static String joinLines(List<String> lines) {
-        return lines.stream().map(line -> line.replaceAll("\\p{Cc}", " ")).collect(Collectors.joining("\n"));
+        return lines.stream().map(ControlCharacters::replaceWithSpaces).collect(Collectors.joining("\n"));
     }
 }

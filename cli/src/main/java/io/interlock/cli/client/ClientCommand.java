@@ -1,5 +1,6 @@
 package io.interlock.cli.client;
 
+import io.interlock.core.ControlCharacters;
 import io.interlock.cli.Subcommand;
 import io.interlock.client.ApiException;
 import io.interlock.client.InterlockClient;
@@ -99,7 +100,7 @@ abstract class ClientCommand implements Subcommand {
         if (json) {
             output.println(Json.format(value));
         } else {
-            formatter.apply(value).map(ClientCommand::replaceControlCharacters).forEach(output::println);
+            formatter.apply(value).map(ControlCharacters::replaceWithSpaces).forEach(output::println);
         }
         output.flush();
         return isPositive ? ExitCode.OK : EXIT_NEGATIVE_RESULT;
@@ -113,7 +114,7 @@ abstract class ClientCommand implements Subcommand {
     }
 
     final void printDiagnostic(String line) {
-        spec.commandLine().getErr().println(replaceControlCharacters(line));
+        spec.commandLine().getErr().println(ControlCharacters.replaceWithSpaces(line));
     }
 
     /** Downloads to a private temporary file, which replaces {@code file} only when it is complete and durable. */
@@ -136,10 +137,5 @@ abstract class ClientCommand implements Subcommand {
                 throw new InvalidInputException("cannot write " + file + ": " + e, e);
             }
         });
-    }
-
-    /** Names and notes come from other users, and must not act as terminal escape sequences. */
-    private static String replaceControlCharacters(String line) {
-        return line.replaceAll("\\p{Cc}", " ");
     }
 }

@@ -1,5 +1,6 @@
 package io.interlock.cli.model;
 
+import io.interlock.core.ControlCharacters;
 import io.interlock.core.modelreview.Finding;
 import io.interlock.core.modelreview.ModelReview;
 import io.interlock.protocol.codec.Json;
@@ -63,14 +64,10 @@ final class ReportPrinter {
     }
 
     void printLine(String line) {
-        spec.commandLine().getOut().println(replaceControlCharacters(line));
+        spec.commandLine().getOut().println(ControlCharacters.replaceWithQuestionMarks(line));
     }
 
     void printProgress(String line) {
-        spec.commandLine().getErr().println(replaceControlCharacters(line));
-    }
-
-    private static String replaceControlCharacters(String text) {
-        return text.replaceAll("\\p{Cc}", "?");
+        spec.commandLine().getErr().println(ControlCharacters.replaceWithQuestionMarks(line));
     }
 }

@@ -45,10 +45,6 @@ final class ValidateCommand implements Callable<Integer> {
     /** Reads and validates {@code file}, and names it in any error. */
     static GridModel compileFile(Path file) {
         ModelDefinition definition = ModelFiles.read(file);
-        try {
-            return GridModel.compile(definition);
-        } catch (InvalidInputException e) {
-            throw new InvalidInputException(file + ": " + e.getMessage(), e);
-        }
+        return InvalidInputException.prefixErrors(file.toString(), () -> GridModel.compile(definition));
     }
 }

@@ -1,5 +1,7 @@
 package io.interlock.cli.workload;
 
+import io.interlock.protocol.codec.FileAccess;
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.LocalCluster;
 import io.interlock.deployment.LocalClusterOptions;
@@ -53,12 +55,10 @@ final class ClusterWorkspace implements AutoCloseable {
             cluster.close();
         }
         if (isTemporary && Files.exists(directory)) {
-            try (Stream<Path> paths = Files.walk(directory)) {
-                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
-            } catch (IOException | UncheckedIOException error) {
-                System.err.println("warning: cannot delete " + directory + ": " + error);
+            try {
+FileAccess.deleteRecursively(directory);
+} catch (InvalidInputException | UncheckedIOException error) {
+System.err.println("warning: " + error.getMessage());
             }
         }
     }

@@ -43,4 +43,8 @@ public record StationReport(
      * @param stationClockMs the station's monotonic clock when it echoed the probe
      */
     public record Watermark(long term, long logTimeMs, long stationClockMs) {}
+
+    public StationReport withWatermark(@Nullable Watermark newWatermark) {
+        return new StationReport(station, epoch, fromSequence, toSequence, snapshot, changes, commands, newWatermark);
+    }
 }

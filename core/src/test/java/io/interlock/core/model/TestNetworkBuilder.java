@@ -1,5 +1,7 @@
 package io.interlock.core.model;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.interlock.core.model.ModelDefinition.Branch;
 import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Node;
@@ -20,14 +22,9 @@ import java.util.stream.Stream;
 public final class TestNetworkBuilder {
     private static final double NOMINAL_KV = 132;
 
-    private final Map<String, Station> stations = new LinkedHashMap<>();
-    private final Map<String, Node> nodes = new LinkedHashMap<>();
-    private final List<Switch> switches = new ArrayList<>();
-    private final List<Branch> lines = new ArrayList<>();
-    private final List<Branch> transformers = new ArrayList<>();
-    private final List<Source> sources = new ArrayList<>();
-    private final List<Load> loads = new ArrayList<>();
-    private final List<VoltageSensor> sensors = new ArrayList<>();
+    private final ModelBuilder builder = new ModelBuilder();
+    private final Set<String> stationIds = new HashSet<>();
+    private final Set<String> nodeIds = new HashSet<>();
     private String currentStation = "A";
 
     public TestNetworkBuilder selectStation(String id) {
@@ -36,7 +33,9 @@ public final class TestNetworkBuilder {
 
     /** Makes {@code id} the current station, and creates it on first use. */
     public TestNetworkBuilder selectStation(String id, String name) {
-        stations.putIfAbsent(id, new Station(id, name));
+        if (stationIds.add(id)) {
+builder.addStation(new Station(id, name));
+}
         currentStation = id;
         return this;
     }
@@ -67,12 +66,12 @@ public final class TestNetworkBuilder {
     }
 
     public TestNetworkBuilder addLine(String id, String... ends) {
-        lines.add(new Branch(id, null, List.of(ends)));
+        builder.addLine(new Branch(id, null, List.of(ends)));
         return addNodes(ends);
     }
 
     public TestNetworkBuilder addTransformer(String id, String... ends) {
-        transformers.add(new Branch(id, null, List.of(ends)));
+        builder.addTransformer(new Branch(id, null, List.of(ends)));
         return addNodes(ends);
     }
 
@@ -81,31 +80,22 @@ public final class TestNetworkBuilder {
     }
 
     public TestNetworkBuilder addSource(String id, String node, String externalNetwork) {
-        sources.add(new Source(id, null, node, externalNetwork));
+        builder.addSource(new Source(id, null, node, externalNetwork));
         return addNodes(node);
     }
 
     public TestNetworkBuilder addLoad(String id, String node) {
-        loads.add(new Load(id, null, node));
+        builder.addLoad(new Load(id, null, node));
         return addNodes(node);
     }
 
     public TestNetworkBuilder addSensor(String id, String node) {
-        sensors.add(new VoltageSensor(id, null, node));
+        builder.addSensor(new VoltageSensor(id, null, node));
         return addNodes(node);
     }
 
     public ModelDefinition buildDefinition() {
-        return new ModelDefinition(
-                ModelDefinition.FORMAT,
-                List.copyOf(stations.values()),
-                List.copyOf(nodes.values()),
-                List.copyOf(switches),
-                List.copyOf(lines),
-                List.copyOf(transformers),
-                List.copyOf(sources),
-                List.copyOf(loads),
-                List.copyOf(sensors));
+        return builder.build();
     }
 
     public GridModel buildModel() {
@@ -114,12 +104,14 @@ public final class TestNetworkBuilder {
 
     private TestNetworkBuilder addSwitch(
             String id, SwitchKind kind, String node1, String node2, Position position, boolean synchroCheck) {
-        switches.add(new Switch(id, null, currentStation, kind, node1, node2, position, synchroCheck));
+        builder.addSwitch(new Switch(id, null, currentStation, kind, node1, node2, position, synchroCheck));
         return node2 == null ? addNodes(node1) : addNodes(node1, node2);
     }
 
     private void registerNode(String id) {
         selectStation(currentStation);
-        nodes.putIfAbsent(id, new Node(id, null, currentStation, NOMINAL_KV));
+        if (nodeIds.add(id)) {
+builder.addNode(new Node(id, null, currentStation, NOMINAL_KV));
+}
     }
 }

@@ -43,9 +43,9 @@ class TelemetryTest {
     void measuresAgeFromTheProbeAndNotFromArrival() {
         StationReport delayed = interlock.createChangeReport("c.Q0", PointValue.CLOSED);
         interlock.advanceTime(4_000, "C");
-        interlock.sendReports("g1", replaceWatermark(delayed, interlock.createWatermark(3_000)));
+        interlock.sendReports("g1", delayed.withWatermark(interlock.createWatermark(3_000)));
         assertThat(interlock.getReading("c.Q0")).isEqualTo(Reading.STALE);
-        interlock.sendReports("g2", replaceWatermark(delayed, interlock.createWatermark(1_500)));
+        interlock.sendReports("g2", delayed.withWatermark(interlock.createWatermark(1_500)));
         assertThat(interlock.getReading("c.Q0")).isEqualTo(Reading.CLOSED);
     }
 
@@ -114,7 +114,7 @@ class TelemetryTest {
         interlock.startTerm(0);
         interlock.sendReports("g1", oldTermReport);
         TelemetryResult result =
-                interlock.sendReports("g1", replaceWatermark(oldTermReport, interlock.createWatermark(-1)));
+                interlock.sendReports("g1", oldTermReport.withWatermark(interlock.createWatermark(-1)));
         assertThat(result.problems()).containsExactly("station 'C': its watermark is 1 ms in the future");
         interlock.advanceSilently(10);
         assertThat(interlock.getReading("c.Q0")).isEqualTo(Reading.STALE);
@@ -200,17 +200,5 @@ class TelemetryTest {
 
     private static StationReport createReport(String station, long toSequence, PointChange... changes) {
         return new StationReport(station, 1, 0, toSequence, null, List.of(changes), List.of(), null);
-    }
-
-    private static StationReport replaceWatermark(StationReport report, Watermark watermark) {
-        return new StationReport(
-                report.station(),
-                report.epoch(),
-                report.fromSequence(),
-                report.toSequence(),
-                report.snapshot(),
-                report.changes(),
-                report.commands(),
-                watermark);
     }
 }

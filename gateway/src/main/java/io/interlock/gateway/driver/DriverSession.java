@@ -1,5 +1,6 @@
 package io.interlock.gateway.driver;
 
+import io.interlock.core.ControlCharacters;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.gateway.stream.PointImage;
@@ -22,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public abstract class DriverSession implements ConnectionHandler, StationSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(DriverSession.class);
-    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
     private static final int MAX_MESSAGE_LENGTH = 500;
 
     /** The rate limit counts updates. A frame costs this many more, and so do its bytes. */
@@ -191,6 +191,6 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     /** Makes text that may come from a station safe for one line of the log. */
     private static String sanitizeText(String text) {
         String shortened = text.length() <= MAX_MESSAGE_LENGTH ? text : text.substring(0, MAX_MESSAGE_LENGTH) + "...";
-        return CONTROL_CHARACTER.matcher(shortened).replaceAll("?");
+        return ControlCharacters.replaceWithQuestionMarks(shortened);
     }
 }

@@ -1,5 +1,6 @@
 package io.interlock.gateway.stationlink;
 
+import static io.interlock.core.Ranges.checkRange;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.Action;
@@ -39,11 +40,11 @@ final class StationMessages {
     }
 
     static PointImage createImage(Snapshot snapshot) {
-        checkRange("snapshot.sequence", snapshot.getSequence(), MAX_SNAPSHOT_SEQUENCE);
-        checkRange("the size of snapshot.points", snapshot.getPointsCount(), StationProtocol.MAX_POINTS);
-        checkRange("the size of snapshot.commands", snapshot.getCommandsCount(), StationProtocol.MAX_SNAPSHOT_COMMANDS);
+        checkRange("snapshot.sequence", snapshot.getSequence(), 0, MAX_SNAPSHOT_SEQUENCE);
+        checkRange("the size of snapshot.points", snapshot.getPointsCount(), 0, StationProtocol.MAX_POINTS);
+        checkRange("the size of snapshot.commands", snapshot.getCommandsCount(), 0, StationProtocol.MAX_SNAPSHOT_COMMANDS);
         for (CommandUpdate command : snapshot.getCommandsList()) {
-            checkRange("snapshot.commands.sequence", command.getSequence(), snapshot.getSequence());
+            checkRange("snapshot.commands.sequence", command.getSequence(), 0, snapshot.getSequence());
         }
         List<PointImage.Declaration> points = new ArrayList<>(snapshot.getPointsCount());
         for (Point point : snapshot.getPointsList()) {
@@ -60,7 +61,7 @@ final class StationMessages {
         }
         for (int offset = 0; offset < updates.getValuesCount(); offset++) {
             int index = updates.getPointIndices(offset);
-            checkRange("updates.point_indices", Integer.toUnsignedLong(index), image.getPointCount() - 1L);
+            checkRange("updates.point_indices", Integer.toUnsignedLong(index), 0, image.getPointCount() - 1L);
             checkValue(image.getId(index), image.isSensor(index), updates.getValues(offset));
         }
     }
@@ -74,8 +75,8 @@ final class StationMessages {
 
     static CommandReport toReport(CommandUpdate update) {
         checkRange(
-                "the length of command_update.permit_id", update.getPermitId().length(), MAX_ID_LENGTH);
-        checkRange("the length of command_update.device", update.getDevice().length(), MAX_ID_LENGTH);
+                "the length of command_update.permit_id", update.getPermitId().length(), 0, MAX_ID_LENGTH);
+        checkRange("the length of command_update.device", update.getDevice().length(), 0, MAX_ID_LENGTH);
         CommandStatus status = switch (update.getState()) {
             case COMMAND_STATE_ACCEPTED, COMMAND_STATE_FINISHED -> CommandStatus.ACKNOWLEDGED;
             case COMMAND_STATE_NOT_EXECUTED -> CommandStatus.NOT_EXECUTED;
@@ -112,12 +113,6 @@ final class StationMessages {
         }
         if (!isSensor && SwitchState.forNumber(value) == null) {
             throw new InvalidInputException("switch '" + id + "' has the value " + value + ", expected a SwitchState");
-        }
-    }
-
-    private static void checkRange(String field, long value, long maximum) {
-        if (value < 0 || value > maximum) {
-            throw new InvalidInputException(field + " is " + value + ", expected 0 to " + maximum);
         }
     }
 }

@@ -65,24 +65,12 @@ final class BatchWindow {
         List<List<StationReport>> uncommitted = batches.stream()
                 .map(batch -> batch.reports().stream()
                         .filter(report -> isStationValid.test(report.station()))
-                        .map(BatchWindow::removeWatermark)
+                        .map(report -> report.withWatermark(null))
                         .toList())
                 .filter(reports -> !reports.isEmpty())
                 .toList();
         batches.clear();
         itemCount = 0;
         return uncommitted;
-    }
-
-    private static StationReport removeWatermark(StationReport report) {
-        return new StationReport(
-                report.station(),
-                report.epoch(),
-                report.fromSequence(),
-                report.toSequence(),
-                report.snapshot(),
-                report.changes(),
-                report.commands(),
-                null);
     }
 }

@@ -1,5 +1,6 @@
 package io.interlock.iec104.link;
 
+import static io.interlock.core.Ranges.checkRange;
 import io.interlock.core.InvalidInputException;
 
 /**
@@ -16,17 +17,11 @@ public record LinkParameters(int k, int w, int t0Seconds, int t1Seconds, int t2S
     public static final LinkParameters DEFAULT = new LinkParameters(12, 8, 30, 15, 10, 20);
 
     public LinkParameters {
-        checkRange("k", k, 32_767);
-        checkRange("w", w, k);
-        checkRange("t0Seconds", t0Seconds, 255);
-        checkRange("t1Seconds", t1Seconds, 255);
-        checkRange("t2Seconds", t2Seconds, t1Seconds - 1);
-        checkRange("t3Seconds", t3Seconds, 48 * 3600);
-    }
-
-    private static void checkRange(String name, int value, int maximum) {
-        if (value < 1 || value > maximum) {
-            throw new InvalidInputException(name + " is " + value + ", expected 1 to " + maximum);
-        }
+        checkRange("k", k, 1, 32_767);
+        checkRange("w", w, 1, k);
+        checkRange("t0Seconds", t0Seconds, 1, 255);
+        checkRange("t1Seconds", t1Seconds, 1, 255);
+        checkRange("t2Seconds", t2Seconds, 1, t1Seconds - 1);
+        checkRange("t3Seconds", t3Seconds, 1, 48 * 3600);
     }
 }

@@ -55,11 +55,7 @@ public final class PointListCsv {
 
     public static PointList readFile(Path file) {
         byte[] content = FileAccess.readBytes(file, MAX_FILE_BYTES);
-        try {
-            return parseTable(content);
-        } catch (InvalidInputException exception) {
-            throw new InvalidInputException(file + ": " + exception.getMessage(), exception);
-        }
+        return InvalidInputException.prefixErrors(file.toString(), () -> parseTable(content));
     }
 
     public static PointList parseTable(byte[] content) {

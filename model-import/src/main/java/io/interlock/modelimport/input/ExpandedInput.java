@@ -1,5 +1,6 @@
 package io.interlock.modelimport.input;
 
+import io.interlock.core.ControlCharacters;
 import io.interlock.core.InvalidInputException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -144,7 +145,7 @@ public final class ExpandedInput implements AutoCloseable {
                     .filter(candidate -> !candidate.isDirectory())
                     .limit(MAX_FILE_COUNT + 1L)
                     .toList()) {
-                String entryName = name + "/" + entry.getName().replaceAll("\\p{Cc}", "?");
+                String entryName = name + "/" + ControlCharacters.replaceWithQuestionMarks(entry.getName());
                 if (!acceptName(entryName)) {
                     continue;
                 }

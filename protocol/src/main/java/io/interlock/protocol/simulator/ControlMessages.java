@@ -1,5 +1,6 @@
 package io.interlock.protocol.simulator;
 
+import static io.interlock.core.Ranges.checkNumber;
 import io.interlock.core.InvalidInputException;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,7 @@ public final class ControlMessages {
             if (position == null && stuck == null && chatterPeriodMs == null) {
                 throw new InvalidInputException("position, stuck or chatterPeriodMs is required");
             }
-            checkRange("chatterPeriodMs", chatterPeriodMs, MAX_DURATION_MS);
+            checkNumber("chatterPeriodMs", chatterPeriodMs, 0, MAX_DURATION_MS);
         }
     }
 
@@ -62,7 +63,7 @@ public final class ControlMessages {
             if (kv == null && !badQuality) {
                 throw new InvalidInputException("kv is required unless badQuality is true");
             }
-            checkRange("kv", kv, MAX_KV);
+            checkNumber("kv", kv, 0, MAX_KV);
         }
     }
 
@@ -70,14 +71,14 @@ public final class ControlMessages {
     public record StationUpdate(
             @Nullable Boolean silent, @Nullable Integer lagMs) {
         public StationUpdate {
-            checkRange("lagMs", lagMs, MAX_DURATION_MS);
+            checkNumber("lagMs", lagMs, 0, MAX_DURATION_MS);
         }
     }
 
     /** The body of {@code POST /stations/{id}/restart}. */
     public record RestartRequest(@Nullable Integer downtimeMs) {
         public RestartRequest {
-            checkRange("downtimeMs", downtimeMs, MAX_DURATION_MS);
+            checkNumber("downtimeMs", downtimeMs, 0, MAX_DURATION_MS);
         }
     }
 
@@ -88,8 +89,8 @@ public final class ControlMessages {
     public record Settings(
             @Nullable Integer updateRate, @Nullable Integer travelTimePercent) {
         public Settings {
-            checkRange("updateRate", updateRate, MAX_UPDATE_RATE);
-            checkRange("travelTimePercent", travelTimePercent, 100);
+            checkNumber("updateRate", updateRate, 0, MAX_UPDATE_RATE);
+            checkNumber("travelTimePercent", travelTimePercent, 0, 100);
         }
     }
 
@@ -129,10 +130,4 @@ public final class ControlMessages {
             long executedCommandCount,
             int operatingDeviceCount,
             long accidentCount) {}
-
-    private static void checkRange(String field, @Nullable Number value, int maximum) {
-        if (value != null && !(value.doubleValue() >= 0 && value.doubleValue() <= maximum)) {
-            throw new InvalidInputException(field + " must be between 0 and " + maximum + ", but is " + value);
-        }
-    }
 }

@@ -1,5 +1,6 @@
 package io.interlock.server.http;
 
+import static io.interlock.protocol.http.PathSegments.encodeSegment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,7 +38,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Checks the running server against its own OpenAPI description, and its answers to bad requests. */
 class ApiContractTest {
     private static final String ENCODED_STATION =
-            URLEncoder.encode(TestReplica.STATION, UTF_8).replace("+", "%20");
+            encodeSegment(TestReplica.STATION);
     private static TestReplica replica;
     private static JsonNode description;
 

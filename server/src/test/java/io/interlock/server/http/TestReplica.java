@@ -1,5 +1,6 @@
 package io.interlock.server.http;
 
+import static io.interlock.transport.TestPorts.findFreePort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,13 +119,5 @@ final class TestReplica implements AutoCloseable {
     private static EntryContent.Account createAccount(String name, Role role) {
         return new EntryContent.Account(
                 new User(name, List.of(role), true, List.of(), false), List.of(Tokens.hashToken(name)));
-    }
-
-    private static int findFreePort() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.interlock.simulator.control;
 
+import static io.interlock.protocol.http.PathSegments.decodeSegment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.interlock.core.InvalidInputException;
@@ -75,13 +76,5 @@ final class ControlRoutes {
             }
             return Map.of();
         });
-    }
-
-    private static String decodeSegment(String segment) {
-        try {
-            return URLDecoder.decode(segment.replace("+", "%2B"), StandardCharsets.UTF_8);
-        } catch (IllegalArgumentException error) {
-            throw new InvalidInputException("path segment \"" + segment + "\" is not percent-encoded correctly", error);
-        }
     }
 }

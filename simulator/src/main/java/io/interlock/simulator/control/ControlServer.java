@@ -1,5 +1,6 @@
 package io.interlock.simulator.control;
 
+import io.interlock.protocol.http.Problem;
 import io.interlock.core.InvalidInputException;
 import io.interlock.protocol.codec.Json;
 import io.interlock.simulator.grid.Field;
@@ -33,7 +34,6 @@ public final class ControlServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlServer.class);
     private static final int MAX_BODY_BYTES = 4096;
     private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
-    private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|::1|127(\\.\\d+){3}");
     private static final int TIMEOUT_SECONDS = 30;
 
     private final Vertx vertx = Vertx.vertx(new VertxOptions()
@@ -43,7 +43,6 @@ public final class ControlServer implements AutoCloseable {
     private final Executor fieldLoop;
     private final byte[] expectedAuthorization;
 
-    private record Problem(String type, String title, int status, String detail) {}
 
     public ControlServer(Field field, Executor fieldLoop, String token) {
         routes = new ControlRoutes(field);
@@ -57,7 +56,7 @@ public final class ControlServer implements AutoCloseable {
         HttpServerOptions options = new HttpServerOptions()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setHttp2ClearTextEnabled(false);
-        if (!LOOPBACK_HOST.matcher(socketAddress.getHostString()).matches()) {
+        if (!Addresses.isLoopbackLiteral(socketAddress.getHostString())) {
             options.setSsl(true)
                     .setKeyCertOptions(new PemKeyCertOptions()
                             .setCertPath(tlsFiles.certificate().toString())
@@ -134,7 +133,7 @@ public final class ControlServer implements AutoCloseable {
         response.setStatusCode(status);
         sendJson(
                 response,
-                "application/problem+json",
+                Problem.MEDIA_TYPE,
                 new Problem("about:blank", response.getStatusMessage(), status, detail));
     }
 

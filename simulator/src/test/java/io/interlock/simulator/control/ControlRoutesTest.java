@@ -1,5 +1,6 @@
 package io.interlock.simulator.control;
 
+import static io.interlock.protocol.http.PathSegments.encodeSegment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +26,7 @@ class ControlRoutesTest {
     @Property(seed = "1", tries = 300)
     void routesAnyDeviceId(@ForAll @NotEmpty String id) {
         Field field = createField(id);
-        String path = "/devices/" + URLEncoder.encode(id, UTF_8).replace("+", "%20");
+        String path = "/devices/" + encodeSegment(id);
         assertThat(new ControlRoutes(field).handleRequest("PUT", path, BODY)).isDone();
         assertThat(field.getDeviceState(id).closed()).isFalse();
     }

@@ -1,6 +1,6 @@
 package io.interlock.systemtests.controlroom;
 
-import static io.interlock.systemtests.harness.Polling.waitUntil;
+import static io.interlock.core.testing.Polling.waitUntil;
 
 import io.interlock.systemtests.harness.Programs;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.interlock.systemtests.controlroom;
 
-import static io.interlock.systemtests.harness.Polling.waitUntil;
+import static io.interlock.core.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

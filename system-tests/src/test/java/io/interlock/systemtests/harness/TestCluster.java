@@ -1,6 +1,7 @@
 package io.interlock.systemtests.harness;
 
-import static io.interlock.systemtests.harness.Polling.waitUntil;
+import io.interlock.core.testing.Polling;
+import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.client.ClientSettings;

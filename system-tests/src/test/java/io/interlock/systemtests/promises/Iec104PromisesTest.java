@@ -2,7 +2,7 @@ package io.interlock.systemtests.promises;
 
 import static io.interlock.core.model.Action.CLOSE;
 import static io.interlock.core.model.Action.OPEN;
-import static io.interlock.systemtests.harness.Polling.waitUntil;
+import static io.interlock.core.testing.Polling.waitUntil;
 import static io.interlock.systemtests.promises.Commands.assertRefused;
 import static io.interlock.systemtests.promises.Commands.obtainPermit;
 import static io.interlock.systemtests.promises.Commands.waitForPreview;

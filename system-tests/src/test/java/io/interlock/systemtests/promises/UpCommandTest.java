@@ -1,6 +1,6 @@
 package io.interlock.systemtests.promises;
 
-import static io.interlock.systemtests.harness.Polling.waitUntil;
+import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;

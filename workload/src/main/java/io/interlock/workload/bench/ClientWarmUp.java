@@ -1,5 +1,6 @@
 package io.interlock.workload.bench;
 
+import io.interlock.client.ClientVertx;
 import io.interlock.client.ClientSettings;
 import io.interlock.client.InterlockClient;
 import io.interlock.client.Session;
@@ -31,9 +32,7 @@ final class ClientWarmUp {
 
     static void exerciseClient() {
         byte[] reply = Json.write(SampleDecision.createDecision());
-        Vertx vertx = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(1)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        Vertx vertx = ClientVertx.createInstance();
         try {
             int port = vertx.createHttpServer()
                     .requestHandler(request ->

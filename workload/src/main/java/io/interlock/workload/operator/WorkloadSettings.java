@@ -1,5 +1,6 @@
 package io.interlock.workload.operator;
 
+import static io.interlock.core.Ranges.checkRange;
 import io.interlock.core.InvalidInputException;
 
 /**
@@ -28,12 +29,5 @@ public record WorkloadSettings(
         checkRange("the dispatch delay", dispatchDelayMs, 0, 60_000);
         checkRange("the number of held permits", heldPermitCount, 0, 100_000);
         checkRange("the ramp-up time", rampUpSeconds, 0, 86_400);
-    }
-
-    private static void checkRange(String parameter, int value, int minimum, int maximum) {
-        if (value < minimum || value > maximum) {
-            throw new InvalidInputException(
-                    "%s must be between %d and %d, but is %d".formatted(parameter, minimum, maximum, value));
-        }
     }
 }

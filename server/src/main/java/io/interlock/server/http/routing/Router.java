@@ -1,5 +1,6 @@
 package io.interlock.server.http.routing;
 
+import static io.interlock.protocol.http.PathSegments.decodeSegment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.interlock.core.InvalidInputException;
@@ -58,13 +59,5 @@ final class Router {
             }
         }
         return parameters;
-    }
-
-    private static String decodeSegment(String segment) {
-        try {
-            return URLDecoder.decode(segment.replace("+", "%2B"), UTF_8);
-        } catch (IllegalArgumentException e) {
-            throw new InvalidInputException("Path segment \"" + segment + "\" has invalid percent-encoding", e);
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.interlock.server.http.routing;
 
+import static io.interlock.protocol.http.PathSegments.encodeSegment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +21,7 @@ class RouterTest {
 
     @Property(seed = "1")
     void returnsAnyIdUnchanged(@ForAll @NotEmpty String id) {
-        String path = "/v1/" + URLEncoder.encode(id, UTF_8).replace("+", "%20").replace("%2B", "+") + "/diagram";
+        String path = "/v1/" + encodeSegment(id).replace("%2B", "+") + "/diagram";
         assertThat(router.findMatches(path))
                 .extracting(Router.Match::pathParameters)
                 .containsExactly(Map.of("id", id));
