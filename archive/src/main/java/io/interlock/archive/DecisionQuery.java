@@ -1,6 +1,7 @@
 package io.interlock.archive;
 
 import static io.interlock.core.Ranges.checkRange;
+
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;

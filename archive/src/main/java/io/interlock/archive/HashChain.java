@@ -2,7 +2,6 @@ package io.interlock.archive;
 
 import io.interlock.core.api.Sha256;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /** Links archive entries: each hash is SHA-256 of the previous hash and the entry's bytes. */
 final class HashChain {
@@ -12,7 +11,7 @@ final class HashChain {
 
     static byte[] computeHash(byte[] previousHash, byte[] payload) {
         MessageDigest digest = Sha256.createDigest();
-digest.update(previousHash);
-return digest.digest(payload);
+        digest.update(previousHash);
+        return digest.digest(payload);
     }
 }

@@ -61,10 +61,6 @@ public final class Administration {
         return caller.getList("/v1/changes", AdminChange[].class);
     }
 
-    public CompletableFuture<User> getOwnUser() {
-        return caller.getResource("/v1/me", User.class);
-    }
-
     public CompletableFuture<List<User>> listUsers() {
         return caller.getList("/v1/users", User[].class);
     }

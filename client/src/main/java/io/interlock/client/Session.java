@@ -22,7 +22,6 @@ import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
 import io.interlock.core.schedule.Schedule;
 import io.interlock.core.schedule.ScheduleReport;
-import io.interlock.protocol.http.GridColoring;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
@@ -196,10 +195,6 @@ public final class Session {
     /** Returns the colors, readings and link state of one station. */
     public CompletableFuture<StationColoring> getStationColoring(String station) {
         return caller.getResource("/v1/stations/" + encodeSegment(station) + "/coloring", StationColoring.class);
-    }
-
-    public CompletableFuture<GridColoring> getGridColoring() {
-        return caller.getLargeResource("/v1/coloring", GridColoring.class);
     }
 
     public CompletableFuture<List<SearchHit>> searchElements(String text) {

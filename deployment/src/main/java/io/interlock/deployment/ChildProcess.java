@@ -21,7 +21,7 @@ public final class ChildProcess {
     private final Path logFile;
     private volatile Process process;
 
-    ChildProcess(String command, Path configurationFile, Path logFile, String classPath, List<String> jvmOptions) {
+    ChildProcess(String command, Path configurationFile, Path logFile, List<String> jvmOptions) {
         this.logFile = logFile;
         builder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -35,7 +35,7 @@ public final class ChildProcess {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
         builder.command().addAll(1, jvmOptions);
-        builder.environment().put("CLASSPATH", classPath);
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
         process = launchProcess();
     }

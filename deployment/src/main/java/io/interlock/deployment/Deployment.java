@@ -1,8 +1,9 @@
 package io.interlock.deployment;
 
-import io.interlock.transport.Addresses;
 import static io.interlock.core.Ranges.checkRange;
+
 import io.interlock.core.InvalidInputException;
+import io.interlock.transport.Addresses;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

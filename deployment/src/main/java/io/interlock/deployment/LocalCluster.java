@@ -58,7 +58,7 @@ public final class LocalCluster implements AutoCloseable {
                 options.stationsPerProcess,
                 options.isManualField,
                 iec104Ports,
-                options.isFieldRecorded);
+                /* isRecorded= */ false);
         lock.acquireLock();
         Deployment deployment = LocalDeployment.openDeployment(directory, model, options, ports);
         // A new directory exists only now, because bad input must create nothing.
@@ -66,7 +66,6 @@ public final class LocalCluster implements AutoCloseable {
         deleteClusterFile();
         field = new SimulatedField(directory, deployment, model);
         Map<String, Path> simulatorFiles = field.writeConfigurations(fieldSettings);
-        options.configurationEditor.accept(directory);
         deployment.replicas().forEach(host -> startChild(host.id(), "replica", directory.getReplicaFile(host)));
         deployment.gateways().forEach(host -> startChild(host.id(), "gateway", directory.getGatewayFile(host)));
         simulatorFiles.forEach((name, file) -> startChild(name, "simulate", file));
@@ -100,7 +99,6 @@ public final class LocalCluster implements AutoCloseable {
                         command,
                         configurationFile,
                         options.directory.resolve("logs").resolve(name + ".log"),
-                        options.classPath,
                         jvmOptions));
     }
 

@@ -1,7 +1,6 @@
 package io.interlock.deployment;
 
 import java.nio.file.Path;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The builder of the settings of a {@link LocalCluster}. */
@@ -26,9 +25,6 @@ public final class LocalClusterOptions {
     int iec104StationCount;
     boolean isManualField;
     boolean isHttps;
-    boolean isFieldRecorded;
-    String classPath = System.getProperty("java.class.path");
-    Consumer<DeploymentDirectory> configurationEditor = files -> {};
 
     private LocalClusterOptions(Path modelFile, Path directory) {
         this.modelFile = modelFile;
@@ -82,24 +78,6 @@ public final class LocalClusterOptions {
 
     public LocalClusterOptions withHttps(boolean isEnabled) {
         isHttps = isEnabled;
-        return this;
-    }
-
-    /** Makes each simulator process record its events in {@code field/NAME.jsonl}. */
-    public LocalClusterOptions withFieldRecord(boolean isEnabled) {
-        isFieldRecorded = isEnabled;
-        return this;
-    }
-
-    /** Sets the class path of the child processes. */
-    public LocalClusterOptions withClassPath(String path) {
-        classPath = path;
-        return this;
-    }
-
-    /** Sets a callback that may change the configuration files before the processes start. */
-    public LocalClusterOptions withConfigurationEditor(Consumer<DeploymentDirectory> editor) {
-        configurationEditor = editor;
         return this;
     }
 }

@@ -1,6 +1,7 @@
 package io.interlock.gateway;
 
 import static io.interlock.core.Ranges.checkNumber;
+
 import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.link.LinkParameters;
 import io.interlock.transport.Addresses;

@@ -1,7 +1,6 @@
 package io.interlock.replica;
 
 import static io.interlock.core.Ranges.checkNumber;
-import io.interlock.core.InvalidInputException;
 
 /**
  * The settings of a replica beyond those of its log.

@@ -1,9 +1,9 @@
 package io.interlock.transport;
 
-import java.net.UnknownHostException;
 import java.net.InetAddress;
-import java.util.Arrays;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

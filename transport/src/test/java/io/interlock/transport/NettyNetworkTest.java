@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,8 +35,8 @@ class NettyNetworkTest {
     private Cancellable listener;
 
     @BeforeEach
-    void startListener() {
-address = "127.0.0.1:" + TestPorts.findFreePort();
+    void startListener() throws IOException {
+        address = "127.0.0.1:" + TestPorts.findFreePort();
         listener = createNetwork(authority, GATEWAY).listen(loop, address, FRAMING, () -> server);
     }
 

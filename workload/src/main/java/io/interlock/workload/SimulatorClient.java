@@ -1,7 +1,8 @@
 package io.interlock.workload;
 
-import io.interlock.client.ClientVertx;
 import static io.interlock.protocol.http.PathSegments.encodeSegment;
+
+import io.interlock.client.ClientVertx;
 import io.interlock.client.ClusterFile;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.protocol.codec.Json;
@@ -19,9 +20,7 @@ import io.interlock.protocol.simulator.ControlMessages.StationUpdate;
 import io.interlock.protocol.simulator.ControlMessages.TrueState;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
@@ -30,8 +29,6 @@ import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /** The switches that take a node out of service: closed breakers, closed disconnectors and open earthing switches. */
 record Circuit(IntList breakers, IntList disconnectors, IntList earthingSwitches) {
-    static Circuit around(TopologyState state, int node) {
+    static Circuit findCircuit(TopologyState state, int node) {
         GridModel model = state.getModel();
         IntList zone = NodeSearch.inView(
                         new WhatIf(state, IdIndex.ABSENT),

@@ -109,7 +109,7 @@ public final class CommandTraffic {
         int device = devices.drawDevice();
         int node = Math.max(model.getNode1(device), random.nextBoolean() ? model.getNode2(device) : 0);
         if ((state.getNodeFeatures(node) & Features.BRANCH) != 0) {
-            Circuit circuit = Circuit.around(state, node);
+            Circuit circuit = Circuit.findCircuit(state, node);
             if (circuit.breakers().size() <= MAX_CIRCUIT_BREAKERS) {
                 Stream.of(circuit.breakers(), circuit.disconnectors(), circuit.earthingSwitches())
                         .forEach(operator.remainingSteps::addAll);

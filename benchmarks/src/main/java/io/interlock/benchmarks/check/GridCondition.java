@@ -50,7 +50,9 @@ public enum GridCondition {
                         || model.getSectionNodes(model.getNodeSection(node))
                                 .intStream()
                                 .anyMatch(end -> areas[model.getNodeStation(end)] != area)) {
-                    Circuit.around(state, node).breakers().forEach(breaker -> state.setReading(breaker, Reading.OPEN));
+                    Circuit.findCircuit(state, node)
+                            .breakers()
+                            .forEach(breaker -> state.setReading(breaker, Reading.OPEN));
                 }
             }
             Grids.updateSensors(state);

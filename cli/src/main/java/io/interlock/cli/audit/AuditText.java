@@ -1,8 +1,8 @@
 package io.interlock.cli.audit;
 
-import io.interlock.core.ControlCharacters;
 import io.interlock.archive.audit.AuditReport;
 import io.interlock.archive.audit.DecisionExplanation;
+import io.interlock.core.ControlCharacters;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import java.time.Instant;

@@ -1,10 +1,10 @@
 package io.interlock.cli.client;
 
-import io.interlock.core.ControlCharacters;
 import io.interlock.cli.Subcommand;
 import io.interlock.client.ApiException;
 import io.interlock.client.InterlockClient;
 import io.interlock.client.Session;
+import io.interlock.core.ControlCharacters;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.AdminAction;
 import io.interlock.protocol.codec.FileAccess;

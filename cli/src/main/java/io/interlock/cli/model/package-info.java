@@ -1,2 +1,2 @@
-/** The {@code model} command and its subcommands that work on files. */
+/** The commands that work on model files and point lists. */
 package io.interlock.cli.model;

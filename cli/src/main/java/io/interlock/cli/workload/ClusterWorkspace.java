@@ -1,17 +1,15 @@
 package io.interlock.cli.workload;
 
-import io.interlock.protocol.codec.FileAccess;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.LocalCluster;
 import io.interlock.deployment.LocalClusterOptions;
+import io.interlock.protocol.codec.FileAccess;
 import io.interlock.protocol.codec.ModelFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The directory and the cluster of one command. A temporary directory is deleted on close, also after Ctrl-C. */
@@ -56,9 +54,9 @@ final class ClusterWorkspace implements AutoCloseable {
         }
         if (isTemporary && Files.exists(directory)) {
             try {
-FileAccess.deleteRecursively(directory);
-} catch (InvalidInputException | UncheckedIOException error) {
-System.err.println("warning: " + error.getMessage());
+                FileAccess.deleteRecursively(directory);
+            } catch (InvalidInputException | UncheckedIOException error) {
+                System.err.println("warning: " + error.getMessage());
             }
         }
     }

@@ -32,9 +32,9 @@ class StationLayoutTest {
     private static final GridModel GENERATED = GridModel.compile(GridGenerator.generate(100, 1));
 
     @Test
-    void drawsGeneratedStationsFaithfully() {
+    void preservesConnectivityOfGeneratedStations() {
         for (int station = 0; station < GENERATED.getStations().size(); station++) {
-            assertFaithfulDiagram(GENERATED, station);
+            assertDiagramMatchesModel(GENERATED, station);
         }
     }
 
@@ -55,9 +55,9 @@ class StationLayoutTest {
     }
 
     @Test
-    void drawsRandomGraphsFaithfully() {
+    void preservesConnectivityOfRandomGraphs() {
         for (int seed = 0; seed < 5000; seed++) {
-            assertFaithfulDiagram(createRandomStation(seed), 0);
+            assertDiagramMatchesModel(createRandomStation(seed), 0);
         }
     }
 
@@ -134,7 +134,7 @@ class StationLayoutTest {
         return builder.buildModel();
     }
 
-    private static void assertFaithfulDiagram(GridModel model, int station) {
+    private static void assertDiagramMatchesModel(GridModel model, int station) {
         StationDiagram diagram = StationLayout.drawStation(model, "", station);
         assertThat(diagram.symbols().stream()
                         .map(Symbol::equipment)

@@ -11,11 +11,11 @@ public final class Sha256 {
     /** Returns the digest of {@code bytes} in lowercase hexadecimal. */
     public static String computeHex(byte[] bytes) {
         return HexFormat.of().formatHex(createDigest().digest(bytes));
-}
+    }
 
-public static MessageDigest createDigest() {
-try {
-return MessageDigest.getInstance("SHA-256");
+    public static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("The JVM has no SHA-256 provider", e);
         }

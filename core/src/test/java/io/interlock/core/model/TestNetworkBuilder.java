@@ -1,7 +1,5 @@
 package io.interlock.core.model;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.interlock.core.model.ModelDefinition.Branch;
 import io.interlock.core.model.ModelDefinition.Load;
 import io.interlock.core.model.ModelDefinition.Node;
@@ -9,10 +7,9 @@ import io.interlock.core.model.ModelDefinition.Source;
 import io.interlock.core.model.ModelDefinition.Station;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.ModelDefinition.VoltageSensor;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -34,8 +31,8 @@ public final class TestNetworkBuilder {
     /** Makes {@code id} the current station, and creates it on first use. */
     public TestNetworkBuilder selectStation(String id, String name) {
         if (stationIds.add(id)) {
-builder.addStation(new Station(id, name));
-}
+            builder.addStation(new Station(id, name));
+        }
         currentStation = id;
         return this;
     }
@@ -111,7 +108,7 @@ builder.addStation(new Station(id, name));
     private void registerNode(String id) {
         selectStation(currentStation);
         if (nodeIds.add(id)) {
-builder.addNode(new Node(id, null, currentStation, NOMINAL_KV));
-}
+            builder.addNode(new Node(id, null, currentStation, NOMINAL_KV));
+        }
     }
 }

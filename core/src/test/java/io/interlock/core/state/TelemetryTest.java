@@ -15,7 +15,6 @@ import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.PointValue;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.StationReport.PointChange;
-import io.interlock.core.telemetry.StationReport.Watermark;
 import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
 import io.interlock.core.topology.Reading;

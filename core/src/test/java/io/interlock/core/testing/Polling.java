@@ -1,8 +1,8 @@
 package io.interlock.core.testing;
 
-import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -13,8 +13,8 @@ public final class Polling {
     private Polling() {}
 
     public static void waitUntil(BooleanSupplier condition) {
- waitUntil(condition::getAsBoolean, isMet -> isMet);
- }
+        waitUntil(condition::getAsBoolean, isMet -> isMet);
+    }
 
     /** Returns the first value of {@code supplier} that satisfies {@code condition}. */
     public static <T> T waitUntil(Supplier<T> supplier, Predicate<T> condition) {

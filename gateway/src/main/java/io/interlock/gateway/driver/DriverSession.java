@@ -11,7 +11,6 @@ import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.EventLoop;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

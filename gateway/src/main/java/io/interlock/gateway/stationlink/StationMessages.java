@@ -1,6 +1,7 @@
 package io.interlock.gateway.stationlink;
 
 import static io.interlock.core.Ranges.checkRange;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.Action;
@@ -42,7 +43,8 @@ final class StationMessages {
     static PointImage createImage(Snapshot snapshot) {
         checkRange("snapshot.sequence", snapshot.getSequence(), 0, MAX_SNAPSHOT_SEQUENCE);
         checkRange("the size of snapshot.points", snapshot.getPointsCount(), 0, StationProtocol.MAX_POINTS);
-        checkRange("the size of snapshot.commands", snapshot.getCommandsCount(), 0, StationProtocol.MAX_SNAPSHOT_COMMANDS);
+        checkRange(
+                "the size of snapshot.commands", snapshot.getCommandsCount(), 0, StationProtocol.MAX_SNAPSHOT_COMMANDS);
         for (CommandUpdate command : snapshot.getCommandsList()) {
             checkRange("snapshot.commands.sequence", command.getSequence(), 0, snapshot.getSequence());
         }

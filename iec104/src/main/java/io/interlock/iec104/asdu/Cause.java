@@ -3,7 +3,6 @@ package io.interlock.iec104.asdu;
 /** Causes of transmission. */
 public final class Cause {
     public static final int SPONTANEOUS = 3;
-    public static final int INITIALIZED = 4;
     public static final int ACTIVATION = 6;
     public static final int ACTIVATION_CONFIRMATION = 7;
     public static final int DEACTIVATION = 8;

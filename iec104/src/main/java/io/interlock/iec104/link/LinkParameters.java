@@ -1,7 +1,6 @@
 package io.interlock.iec104.link;
 
 import static io.interlock.core.Ranges.checkRange;
-import io.interlock.core.InvalidInputException;
 
 /**
  * The window sizes and timeouts of a connection, named as in the standard.

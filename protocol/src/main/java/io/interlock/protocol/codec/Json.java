@@ -63,7 +63,9 @@ public final class Json {
     /** Reads {@code file}. A relative {@link Path} value is resolved against the directory of {@code file}. */
     public static <T> T read(Path file, Class<T> type) {
         byte[] content = FileAccess.readBytes(file, MAX_FILE_BYTES);
-        return InvalidInputException.prefixErrors(file.toString(), () -> parse(MAPPER.reader().withAttribute(Path.class, file.toAbsolutePath()), content, type));
+        return InvalidInputException.prefixErrors(
+                file.toString(),
+                () -> parse(MAPPER.reader().withAttribute(Path.class, file.toAbsolutePath()), content, type));
     }
 
     /** Reads {@code content}, or throws {@link InvalidInputException} with the location and the cause. */

@@ -1,6 +1,7 @@
 package io.interlock.protocol.simulator;
 
 import static io.interlock.core.Ranges.checkNumber;
+
 import io.interlock.core.InvalidInputException;
 import java.util.List;
 import java.util.Map;

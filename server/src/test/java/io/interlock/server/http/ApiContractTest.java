@@ -21,7 +21,6 @@ import io.vertx.json.schema.Validator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,8 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks the running server against its own OpenAPI description, and its answers to bad requests. */
 class ApiContractTest {
-    private static final String ENCODED_STATION =
-            encodeSegment(TestReplica.STATION);
+    private static final String ENCODED_STATION = encodeSegment(TestReplica.STATION);
     private static TestReplica replica;
     private static JsonNode description;
 

@@ -3,7 +3,6 @@ package io.interlock.simulator.control;
 import static io.interlock.protocol.http.PathSegments.decodeSegment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.interlock.core.InvalidInputException;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.simulator.ControlMessages.DeviceUpdate;
 import io.interlock.protocol.simulator.ControlMessages.DropLinksRequest;
@@ -13,8 +12,6 @@ import io.interlock.protocol.simulator.ControlMessages.SensorUpdate;
 import io.interlock.protocol.simulator.ControlMessages.Settings;
 import io.interlock.protocol.simulator.ControlMessages.StationUpdate;
 import io.interlock.simulator.grid.Field;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,8 +1,8 @@
 package io.interlock.simulator.control;
 
-import io.interlock.protocol.http.Problem;
 import io.interlock.core.InvalidInputException;
 import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.http.Problem;
 import io.interlock.simulator.grid.Field;
 import io.interlock.simulator.grid.UnknownElementException;
 import io.interlock.transport.Addresses;
@@ -25,7 +25,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +41,6 @@ public final class ControlServer implements AutoCloseable {
     private final ControlRoutes routes;
     private final Executor fieldLoop;
     private final byte[] expectedAuthorization;
-
 
     public ControlServer(Field field, Executor fieldLoop, String token) {
         routes = new ControlRoutes(field);
@@ -131,10 +129,7 @@ public final class ControlServer implements AutoCloseable {
 
     private static void sendProblem(HttpServerResponse response, int status, String detail) {
         response.setStatusCode(status);
-        sendJson(
-                response,
-                Problem.MEDIA_TYPE,
-                new Problem("about:blank", response.getStatusMessage(), status, detail));
+        sendJson(response, Problem.MEDIA_TYPE, new Problem("about:blank", response.getStatusMessage(), status, detail));
     }
 
     private static void sendJson(HttpServerResponse response, String contentType, Object body) {

@@ -153,7 +153,7 @@ final class Drives {
         Device device = operation.device;
         Operate command = operation.command;
         if (stuckDevices.get(device.id()) == Stuck.IN_TRAVEL) {
-            equipment.jamDevice(device);
+            equipment.abortTravel(device);
             endOperation(operation, true, "the drive stopped in travel");
             return;
         }

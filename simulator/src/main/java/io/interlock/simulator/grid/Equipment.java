@@ -130,7 +130,7 @@ final class Equipment {
     }
 
     /** Ends a travel between the end positions. The main contact keeps its state. */
-    void jamDevice(Device device) {
+    void abortTravel(Device device) {
         travelingDevices.clear(device.index());
         storeDevice(device, storedValues.get(device.index()) | REPORTS_INTERMEDIATE);
     }

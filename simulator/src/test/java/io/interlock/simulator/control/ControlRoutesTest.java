@@ -13,7 +13,6 @@ import io.interlock.simulator.grid.PointCatalog;
 import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.transport.simulation.SimulatedProcess;
 import io.interlock.transport.simulation.SimulatedWorld;
-import java.net.URLEncoder;
 import java.nio.IntBuffer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;

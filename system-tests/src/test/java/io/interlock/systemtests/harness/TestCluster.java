@@ -1,6 +1,5 @@
 package io.interlock.systemtests.harness;
 
-import io.interlock.core.testing.Polling;
 import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 

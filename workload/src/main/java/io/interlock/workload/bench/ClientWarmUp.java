@@ -1,7 +1,7 @@
 package io.interlock.workload.bench;
 
-import io.interlock.client.ClientVertx;
 import io.interlock.client.ClientSettings;
+import io.interlock.client.ClientVertx;
 import io.interlock.client.InterlockClient;
 import io.interlock.client.Session;
 import io.interlock.core.api.Request;
@@ -9,9 +9,7 @@ import io.interlock.core.model.Action;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.SampleDecision;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.file.FileSystemOptions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -2,10 +2,10 @@ package io.interlock.workload.demo;
 
 import static io.interlock.core.model.Action.CLOSE;
 import static io.interlock.core.model.Action.OPEN;
-import static io.interlock.workload.demo.ControlDesk.FIRST_OPERATOR;
-import static io.interlock.workload.demo.ControlDesk.SECOND_OPERATOR;
-import static io.interlock.workload.demo.ControlDesk.waitUntil;
 import static io.interlock.workload.demo.DemoFailedException.requireOutcome;
+import static io.interlock.workload.demo.OperatorActions.FIRST_OPERATOR;
+import static io.interlock.workload.demo.OperatorActions.SECOND_OPERATOR;
+import static io.interlock.workload.demo.OperatorActions.waitUntil;
 
 import io.interlock.client.ApiException;
 import io.interlock.client.ClusterFile;
@@ -19,7 +19,7 @@ import io.interlock.core.rules.ReasonCode;
 import io.interlock.protocol.simulator.ControlMessages.Settings;
 import io.interlock.protocol.simulator.ControlMessages.StationUpdate;
 import io.interlock.workload.SimulatorClient;
-import io.interlock.workload.demo.ControlDesk.Answer;
+import io.interlock.workload.demo.OperatorActions.Answer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,7 +32,7 @@ public final class Demo {
 
     private final SimulatorClient simulator;
     private final Narrator narrator;
-    private final ControlDesk desk;
+    private final OperatorActions actions;
     private final StormScene stormScene;
     private final List<String> tieBreakers;
 
@@ -40,7 +40,7 @@ public final class Demo {
         this.simulator = simulator;
         this.narrator = narrator;
         var model = simulator.getModel();
-        desk = new ControlDesk(cluster, client, model, narrator);
+        actions = new OperatorActions(cluster, client, model, narrator);
         stormScene = new StormScene(cluster, client, simulator, narrator);
         tieBreakers = model.lines().stream()
                 .filter(line -> line.id().equals("TIE1"))
@@ -71,67 +71,67 @@ public final class Demo {
     private void showTappedLine() {
         narrator.startScene("Earthing a tapped line");
         narrator.printText("Line L1 joins %s, %s and %s. A crew needs it earthed, but it is live."
-                .formatted(desk.getStationName("S1"), desk.getStationName("S2"), desk.getStationName("S3")));
-        desk.expectRefusal(CLOSE, "S1.132.L1.Q8", ReasonCode.EARTH_ENERGIZED);
+                .formatted(actions.getStationName("S1"), actions.getStationName("S2"), actions.getStationName("S3")));
+        actions.expectRefusal(CLOSE, "S1.132.L1.Q8", ReasonCode.EARTH_ENERGIZED);
         narrator.printText("The operator opens all three breakers, but only two of the three disconnectors.");
-        desk.operateDevices(OPEN, "S1.132.L1.Q0", "S2.132.L1.Q0", "S3.132.L1.Q0");
+        actions.operateDevices(OPEN, "S1.132.L1.Q0", "S2.132.L1.Q0", "S3.132.L1.Q0");
         waitForCurrentReadings();
-        desk.operateDevices(OPEN, "S1.132.L1.Q9", "S2.132.L1.Q9");
+        actions.operateDevices(OPEN, "S1.132.L1.Q9", "S2.132.L1.Q9");
         narrator.printText("The line is dead, and the local bay looks safe. The danger is in another station.");
-        desk.expectRefusal(CLOSE, "S1.132.L1.Q8", ReasonCode.EARTH_NOT_ISOLATED);
+        actions.expectRefusal(CLOSE, "S1.132.L1.Q8", ReasonCode.EARTH_NOT_ISOLATED);
         narrator.printText("With the third end isolated, the same command is permitted.");
-        desk.operateDevices(OPEN, "S3.132.L1.Q9");
-        desk.operateDevices(CLOSE, "S1.132.L1.Q8");
+        actions.operateDevices(OPEN, "S3.132.L1.Q9");
+        actions.operateDevices(CLOSE, "S1.132.L1.Q8");
     }
 
     private void showRacingTies() {
         narrator.startScene("Two operators close two tie breakers at the same moment");
         narrator.printText("Each close is safe alone. Together they would parallel two unsynchronized networks.");
-        CompletableFuture<Answer> first = desk.submitCommand(FIRST_OPERATOR, CLOSE, tieBreakers.getFirst(), null);
-        CompletableFuture<Answer> second = desk.submitCommand(SECOND_OPERATOR, CLOSE, tieBreakers.getLast(), null);
+        CompletableFuture<Answer> first = actions.submitCommand(FIRST_OPERATOR, CLOSE, tieBreakers.getFirst(), null);
+        CompletableFuture<Answer> second = actions.submitCommand(SECOND_OPERATOR, CLOSE, tieBreakers.getLast(), null);
         boolean isFirstPermitted = first.join().decision().outcome() == Outcome.PERMITTED;
         Answer permitted = (isFirstPermitted ? first : second).join();
-        String permitId = desk.expectPermit(permitted);
-        desk.expectRefusal((isFirstPermitted ? second : first).join(), ReasonCode.UNSYNCHRONIZED_PARALLEL);
-        desk.getSession(permitted.decision().user()).cancelPermit(permitId).join();
+        String permitId = actions.expectPermit(permitted);
+        actions.expectRefusal((isFirstPermitted ? second : first).join(), ReasonCode.UNSYNCHRONIZED_PARALLEL);
+        actions.getSession(permitted.decision().user()).cancelPermit(permitId).join();
         narrator.printText("Neither breaker had moved yet: the first permit alone blocked the second command.");
     }
 
     private void showLaggingLink() {
         narrator.startScene("A station link falls 3 s behind");
         simulator.updateStation(LAGGING_STATION, new StationUpdate(null, LAG_MS));
-        narrator.printText(desk.getStationName(LAGGING_STATION)
+        narrator.printText(actions.getStationName(LAGGING_STATION)
                 + " still sends a steady stream, and it says that its end of L1 is open. But the readings are"
                 + " older than 2 s, so a second earth on L1 cannot rely on them.");
         waitUntil(
                 () -> listLinks().stream()
                         .anyMatch(link -> link.station().equals(LAGGING_STATION) && isOlderThan(link, LAG_MS)),
                 "the link to fall behind");
-        desk.expectRefusal(CLOSE, "S2.132.L1.Q8", ReasonCode.EARTH_NOT_ISOLATED);
+        actions.expectRefusal(CLOSE, "S2.132.L1.Q8", ReasonCode.EARTH_NOT_ISOLATED);
     }
 
     private void showOpeningException() {
         narrator.startScene("The one exception: opening a breaker");
         narrator.printText(
                 "Nothing can be closed at the lagging station, but unknown readings never block an opening.");
-        desk.expectRefusal(CLOSE, "S3.132.L1.Q0", ReasonCode.POSITION_UNKNOWN);
-        String breaker = desk.findBreaker(LAGGING_STATION + ".132.T", List.of());
-        String permitId = desk.dispatchCommand(OPEN, breaker, null);
+        actions.expectRefusal(CLOSE, "S3.132.L1.Q0", ReasonCode.POSITION_UNKNOWN);
+        String breaker = actions.findBreaker(LAGGING_STATION + ".132.T", List.of());
+        String permitId = actions.dispatchCommand(OPEN, breaker, null);
         waitUntil(() -> !simulator.getDeviceState(breaker).closed(), breaker + " to open in the field");
         narrator.printText(
                 "The breaker has opened in the field. The link recovers, and the second earth is permitted.");
         simulator.updateStation(LAGGING_STATION, new StationUpdate(null, 0));
-        desk.waitUntilCompleted(permitId);
+        actions.waitUntilCompleted(permitId);
         waitForCurrentReadings();
-        desk.operateDevices(CLOSE, "S2.132.L1.Q8");
+        actions.operateDevices(CLOSE, "S2.132.L1.Q8");
     }
 
     private void showOverride() {
         narrator.startScene("An override needs two people");
         narrator.printText("The fire service asks for a feeder to be switched off, although it supplies customers.");
-        String breaker = desk.findBreaker("S", List.of(ReasonCode.LOAD_INTERRUPTION));
-        Decision refusal = desk.expectRefusal(OPEN, breaker, ReasonCode.LOAD_INTERRUPTION);
-        Session requester = desk.getSession(FIRST_OPERATOR);
+        String breaker = actions.findBreaker("S", List.of(ReasonCode.LOAD_INTERRUPTION));
+        Decision refusal = actions.expectRefusal(OPEN, breaker, ReasonCode.LOAD_INTERRUPTION);
+        Session requester = actions.getSession(FIRST_OPERATOR);
         RuleOverride override = requester
                 .requestOverride(refusal.decisionId(), "Fire next to the cable")
                 .join();
@@ -146,11 +146,12 @@ public final class Demo {
         requireOutcome(status / 100 == 4, "a 4xx status for approving one's own override, but got " + status);
         narrator.printAnswer(FIRST_OPERATOR, "approve the same override", "REJECTED", false, "HTTP " + status);
 
-        RuleOverride approved =
-                desk.getSession(SECOND_OPERATOR).approveOverride(override.id()).join();
+        RuleOverride approved = actions.getSession(SECOND_OPERATOR)
+                .approveOverride(override.id())
+                .join();
         narrator.printAnswer(
                 SECOND_OPERATOR, "approve the override", approved.state().name(), true, "for one command");
-        desk.waitUntilCompleted(desk.dispatchCommand(OPEN, breaker, override.id()));
+        actions.waitUntilCompleted(actions.dispatchCommand(OPEN, breaker, override.id()));
     }
 
     /** Waits until every station has proven its readings after this call, so that no change is still on its way. */
@@ -167,11 +168,11 @@ public final class Demo {
     }
 
     private long getLogTimeMs() {
-        return desk.getSession(FIRST_OPERATOR).getStatus().join().logTimeMs();
+        return actions.getSession(FIRST_OPERATOR).getStatus().join().logTimeMs();
     }
 
     private List<StationLink> listLinks() {
-        return desk.getSession(FIRST_OPERATOR).listLinks().join();
+        return actions.getSession(FIRST_OPERATOR).listLinks().join();
     }
 
     private static boolean isOlderThan(StationLink link, long ageMs) {

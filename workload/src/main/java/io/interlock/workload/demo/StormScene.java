@@ -44,7 +44,7 @@ final class StormScene {
     StormScene(ClusterFile cluster, InterlockClient client, SimulatorClient simulator, Narrator narrator) {
         this.cluster = cluster;
         this.narrator = narrator;
-        session = client.openSession(cluster.getToken(ControlDesk.FIRST_OPERATOR));
+        session = client.openSession(cluster.getToken(OperatorActions.FIRST_OPERATOR));
         benchmark = new Benchmark(cluster, client, simulator, Map.of());
     }
 
@@ -86,7 +86,7 @@ final class StormScene {
 
     private String killLeader() {
         List<ClusterFile.Replica> leaders = new ArrayList<>();
-        ControlDesk.waitUntil(() -> leaders.addAll(findLeaders()), "a leader");
+        OperatorActions.waitUntil(() -> leaders.addAll(findLeaders()), "a leader");
         ClusterFile.Replica leader = leaders.getFirst();
         requireOutcome(
                 ProcessHandle.of(leader.pid())

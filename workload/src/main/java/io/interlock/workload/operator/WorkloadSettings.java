@@ -1,7 +1,6 @@
 package io.interlock.workload.operator;
 
 import static io.interlock.core.Ranges.checkRange;
-import io.interlock.core.InvalidInputException;
 
 /**
  * The parameters of a {@link Workload}.

@@ -1,10 +1,7 @@
 package io.interlock.server.http.routing;
 
 import static io.interlock.protocol.http.PathSegments.decodeSegment;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.interlock.core.InvalidInputException;
-import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

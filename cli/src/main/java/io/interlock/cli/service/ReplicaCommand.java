@@ -1,6 +1,7 @@
-package io.interlock.cli;
+package io.interlock.cli.service;
 
 import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
 import io.interlock.protocol.codec.Json;
 import io.interlock.server.process.ReplicaConfiguration;
 import io.interlock.server.process.ReplicaProcess;

@@ -1,6 +1,7 @@
-package io.interlock.cli;
+package io.interlock.cli.model;
 
 import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.iec104.pointlist.PointList;

@@ -28,7 +28,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The actions of the demo's operators. Each calls the HTTP API, prints the answer, and checks it. */
-final class ControlDesk {
+final class OperatorActions {
     static final String FIRST_OPERATOR = "operator1";
     static final String SECOND_OPERATOR = "operator2";
 
@@ -45,7 +45,7 @@ final class ControlDesk {
     /** A decision and the time that it took. */
     record Answer(Decision decision, String latency) {}
 
-    ControlDesk(ClusterFile cluster, InterlockClient client, ModelDefinition model, Narrator narrator) {
+    OperatorActions(ClusterFile cluster, InterlockClient client, ModelDefinition model, Narrator narrator) {
         this.cluster = cluster;
         this.client = client;
         this.model = model;

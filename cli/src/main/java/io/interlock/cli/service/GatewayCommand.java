@@ -1,6 +1,7 @@
-package io.interlock.cli;
+package io.interlock.cli.service;
 
 import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
 import io.interlock.gateway.GatewayConfiguration;
 import io.interlock.gateway.GatewayProcess;
 import io.interlock.protocol.codec.Json;

@@ -1,0 +1,2 @@
+/** Latency of command checks on generated grids. */
+package io.interlock.benchmarks.check;

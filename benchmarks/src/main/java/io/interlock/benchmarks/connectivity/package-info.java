@@ -1,0 +1,2 @@
+/** Alternative connectivity structures, kept as baselines. */
+package io.interlock.benchmarks.connectivity;

@@ -1,2 +1,0 @@
-/** Microbenchmarks and design alternatives. */
-package io.interlock.benchmarks;

@@ -1,0 +1,2 @@
+/** Commit latency and failover time of the replicated log. */
+package io.interlock.benchmarks.replication;

@@ -1,0 +1,2 @@
+/** Timings of the state machine. */
+package io.interlock.benchmarks.state;

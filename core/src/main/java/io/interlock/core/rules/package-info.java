@@ -1,0 +1,2 @@
+/** The switching rules, conflicts between commands, and the reasons for a refusal. */
+package io.interlock.core.rules;

@@ -1,0 +1,2 @@
+/** Connectivity searches on the topology before and after a command. */
+package io.interlock.core.topology.search;

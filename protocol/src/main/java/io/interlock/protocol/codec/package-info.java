@@ -1,0 +1,2 @@
+/** JSON, binary and CSV codecs, and bounded file access. */
+package io.interlock.protocol.codec;

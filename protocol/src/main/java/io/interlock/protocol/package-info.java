@@ -1,2 +1,0 @@
-/** File formats, wire messages and their codecs. */
-package io.interlock.protocol;

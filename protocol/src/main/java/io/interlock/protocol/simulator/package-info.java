@@ -1,0 +1,2 @@
+/** The bodies of the simulator's control API. */
+package io.interlock.protocol.simulator;

@@ -1,0 +1,2 @@
+/** The protobuf link between stations and gateways. */
+package io.interlock.protocol.station;

@@ -1,2 +1,0 @@
-/** Replica process: HTTP API, configuration and wiring. */
-package io.interlock.server;
