@@ -127,8 +127,7 @@ public final class InterlockClient implements AutoCloseable {
                 .setConnectTimeout(1000);
         if (settings.urls().stream().anyMatch(url -> url.strip().startsWith("https:"))
                 && OpenSSLEngineOptions.isAvailable()) {
-            // The JDK's AES-GCM is slow until the optimizing compiler has reached it, which takes minutes at storm
-            // rate.
+            // BoringSSL, as on the cluster links.
             options.setSslEngineOptions(new OpenSSLEngineOptions());
         }
         Path caCertificate = settings.caCertificate();

@@ -150,8 +150,7 @@ public final class ApiServer implements AutoCloseable {
                         .setMaxHeaderListSize(2L * MAX_HEADER_BYTES));
         if (settings.certificate() != null && settings.privateKey() != null) {
             if (OpenSSLEngineOptions.isAvailable()) {
-                // The JDK's AES-GCM is slow until the optimizing compiler has reached it, which takes minutes at storm
-                // rate.
+                // BoringSSL, as on the cluster links.
                 options.setSslEngineOptions(new OpenSSLEngineOptions());
             }
             return options.setSsl(true)

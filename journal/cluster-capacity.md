@@ -1,0 +1,62 @@
+# Where a cluster's time goes
+
+Runs used `bench --https` with the whole cluster on an otherwise idle 32-core virtual machine, and async-profiler.
+
+## Roofline of one request
+
+| Stage | Hardware limit | Measured at storm rate |
+| --- | --- | --- |
+| Commit: a loopback round trip (0.045 ms), six thread wake-ups (0.02 ms each), and two of three syncs on one shared disk (0.26 ms each) | 0.7 ms | 1.2-1.5 ms |
+| Decision | 0.06 ms, the mean under continuous load | 0.18 ms |
+| HTTP: a round trip and four wake-ups | 0.13 ms | about 0.9 ms |
+| Total | 0.9 ms | 2.3-2.9 ms |
+
+With the data on tmpfs, a commit took 1.1 ms instead of 1.7 ms. The rest is spread over system calls and TLS on threads that
+were asleep: 48% of the consensus thread's samples are `write`, `read` and `epoll_wait`. Busy-polling would remove the
+wake-ups for three cores on each replica. It was not tried, because the target is met without it.
+
+A gateway's 0.4 cores at storm load are also system calls and TLS, for about 8,000 frames a second. Its own code has 12% of the
+samples.
+
+## Overload: the collapse was real, and in the client
+
+At 5,000 commands/s on a cold cluster, 1 decision a second was answered, and 99.9% of the requests ended as 503. The client
+accepted 100,000 calls, but a connection has 4,096 streams. The others waited in a FIFO queue until they timed out, so the
+replicas answered only calls that nobody waited for.
+
+| Change | Offered commands/s | Decisions/s | Failures | Dispatch p99 |
+| --- | --- | --- | --- | --- |
+| None (8 cores) | 5,000 | 1 | 503 | all failed |
+| The leader sheds by queue delay (loaded machine) | 8,000 | 585 | 91% 503 | half failed |
+| The client accepts 4,000 calls | 10,000 | 2,804 | 429 | half failed |
+| A ramp-up, and a faster checker | 10,000 | 7,376 | 429 | 15% failed |
+| Four clients, and cancellations shed last | 10,000 | 6,136 | 99% 429 | 44 ms, none failed |
+
+In the third row, shed cancellations left 2,673 permits outstanding at the busiest stations, and a decision took 0.24 ms instead
+of 0.07 ms, so the overload sustained itself. In the last row 72 were outstanding. The rows also differ in collector and free
+cores, so they show the trend, not the exact gain of each change.
+
+The failure of 79% of the requests under `--scenario normal,islands,degraded,position_changes`, seen on a saturated machine, did
+not recur on eight free cores: p99 48 ms, no failure.
+
+## Smaller changes
+
+| Change | Gain by itself, at ten times the size |
+| --- | --- |
+| A watermark looks up a permit only if its device is in the target position | 10% of the state thread's samples before, absent after |
+| Outstanding permits are read from the state, not the archive | query threads 0.32 to 0.19 cores |
+| A Bloom filter on the archive's memtable | the skip list left the profile (3%); the whole lookup stayed at 11-14% |
+
+## Why 10,000 decisions/s is missed
+
+The leader's state thread saturates at about 7,500 decisions/s, plus the 2,000 cancellations a second that the workload adds.
+
+| Share of the state thread | Work | Could move to |
+| --- | --- | --- |
+| 39% | the check | nowhere |
+| 14% | encoding the entry | an ordered encoder thread |
+| 11% | looking up the `requestId` in the archive | the HTTP thread, with the archive version as proof |
+| 5-10% | waking other threads | one wake-up for each batch |
+
+The last three together would reach the target with little margin. They were not built: the first two touch the recovery from a
+failed entry and the idempotency of retries, and the capacity is already over 100 times the peak command rate.

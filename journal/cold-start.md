@@ -1,0 +1,31 @@
+# Start-up and the first command
+
+**Problem.** On the baseline, the slowest answer in the first 10 s took 268 to 315 ms on an idle 32-core machine, and a
+cluster of 4,200 stations took 68 s to start.
+
+## The first command
+
+The benchmark measured its own cold JVM too. It now runs its client against a stub server first, and reports the first
+command separately. Warming up against the real cluster would have hidden the replica's cold start. The replica's warm-up and
+the client's were added between the same two measurements, so their gains are not separated: together they took the slowest
+early answer to 43-55 ms. The baseline's figure includes its cold client.
+
+A warm-up that delays the HTTP port cost 8 s of outage after a power cut of all replicas. A replica now answers as soon as it
+can, and only its readiness waits for the warm-up, which is what `up` and a rolling restart observe.
+
+## Start-up
+
+| Change | Measured by itself |
+| --- | --- |
+| Load TLS keys into a JKS store instead of Netty's default PKCS #12 store | Key derivation took 7.3 s of the simulator's CPU time at 420 stations. 4,200 stations start in 44-51 s instead of 68 s |
+| G1 instead of ZGC for replicas | 4,200 stations start in 30 s instead of 51 s |
+| C1 only, for few cores or a tiny grid | 420 stations start in 11.7 s instead of 18.4 s |
+
+What remains is class loading, writing the model and the certificates, and the warm-up itself. A class data archive was not
+tried.
+
+## A wrong guess
+
+We expected the JDK's TLS engine to be slow until compiled, and moved HTTPS to BoringSSL, which the cluster links already use.
+At storm rate it made no measurable difference: p50 4.2 ms and p99 12.1 ms with both, and a first command of 59 ms against
+74 ms in one run each. It stays so that a process loads one TLS implementation instead of two.

@@ -1,0 +1,49 @@
+# Collector and compiler settings
+
+**Problem.** At storm load, p50 was 3.9 ms and p99 12 ms, although the disk and the sockets need about 1 ms. The leader's
+busiest thread was the optimizing compiler: at 120 requests a second, a method needs 40 s to reach the default threshold of
+5,000 calls, and runs in profiling code until then.
+
+All runs used `bench --https` on an otherwise idle 32-core virtual machine, for 15 to 30 s after 10 to 20 s of warm-up. Each
+row is one run. The p50 of identical runs varied by 30%, so only larger differences count.
+
+## Collectors
+
+Three clusters ran at once, on ten cores each and one disk, which adds about 1.5 ms to each.
+
+| Storm, all processes on | p50 / p99 / p99.9, ms | Replica, MiB | Gateway, MiB | Leader, cores |
+| --- | --- | --- | --- | --- |
+| ZGC | 4.2 / 12.1 / 16 | 576-684 | 518-530 | 1.05 |
+| G1, huge pages | 4.2 / 12.8 / 24 | 411-455 | 308-338 | 1.02 |
+| Generational Shenandoah, huge pages | 4.3 / 13.0 / 40 | 715-867 | 439-456 | 1.28 |
+
+That did not decide it, and we first kept ZGC for replicas because it does not pause. Ten times the size showed that this
+was wrong. One cluster at a time:
+
+| Tenfold, replicas on | p50 / p99 / max, ms | Leader's state thread | Median / longest pause, ms |
+| --- | --- | --- | --- |
+| ZGC | 3.2 / 58 / 296 | 71% busy | 0.2 / 0.3 |
+| G1, huge pages, 5 ms goal | 2.6 / 22 / 63 | 58% | 8.8 / 29 |
+| The same, 6 threads, tenuring threshold 1 | 2.5 / 14 / 45 | 56% | 6.8 / 16 |
+| **G1, 4 threads, tenuring threshold 1, young generation of at most 256 MB** | 3.5 / 18 / 38 | | 9.1 / 13 |
+
+ZGC's barriers cost CPU time on the one thread that is the bottleneck, and its heap is shared memory, for which huge pages are
+usually disabled. Queueing behind a busier thread cost more than G1's pauses. Shenandoah was not tried at this size.
+
+The last row has a fixed young generation because G1 with a pause goal grew a replica to 2,136 MiB under overload at 420
+stations; with the fixed size it stayed at 919 MiB. The same change took a tenfold gateway from 1,550 to 850 MiB (ZGC: 2,290).
+
+**The price.** The longest pause seen was 32 ms, a remark under overload, against a leader timeout of 50 ms. A longer pause
+causes an election, never a wrong answer. A model update at ten times the size keeps many new objects alive and may cause
+one; that was not measured.
+
+## Compiler
+
+| Storm on G1, three clusters at once | p50 / p99, ms | Start, s | Gateway, cores |
+| --- | --- | --- | --- |
+| Default thresholds | 4.2 / 12.8 | 18.4 | 0.46 |
+| **Thresholds at a fifth** | 3.5 / 11.0 | 19.1 | 0.41 |
+| C1 only | 5.5 / 14.0 | 11.7 | 0.61 |
+
+Replicas use the lower thresholds. C1 alone is slower in steady state but saves over 10 s of CPU time in each process at
+start, so a local cluster uses it on at most four cores, or for a grid of under 2,000 switches.
