@@ -7,7 +7,7 @@ the import invents is as bad: no station reports it, or an operator takes it for
 
 ## CGMES: PowSyBl's conversion or a direct reader
 
-Earlier research on PowSyBl 7.5.1 found that it drops fuses, reclosers, disconnecting breakers, one-terminal ground disconnectors
+PowSyBl 7.5.1 drops fuses, reclosers, disconnecting breakers, one-terminal ground disconnectors
 and lines without `bch` with no message, merges substations, and gives Svedala 878 fictitious breakers. A repair would have to
 read the source anyway to learn what is missing, so it was not built. The direct StAX reader needs 26 properties. It
 treats anything that a terminal refers to as conducting equipment, so an unknown class is an error and not a gap.
