@@ -15,7 +15,7 @@ These options were compared by reasoning; only the last was built.
 | Pipelined probes, echoed behind the events | chosen: the age peaks at the lag plus one probe interval |
 
 The send times stay in the gateway, so a station cannot claim a later one. The interval is 200 ms: a lag of 1,500 ms, one
-interval, 25 ms of batching and a 250 ms failover add up to 1,975 ms. In `StationLinkTest` the age stays below 1,750 ms
+interval, 25 ms of batching and a 250 ms failover add up to 1,975 ms. In `StationLinkFreshnessTest` the age stays below 1,750 ms
 at that lag, and never falls below 3,000 ms at a lag of 3 s.
 
 Forwarding only every third watermark of a healthy station would save log entries, but a sudden lag of 1.5 s would then
