@@ -22,13 +22,6 @@
     </dependency>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-transport</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.interlock</groupId>
       <artifactId>interlock-core</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

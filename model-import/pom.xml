@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-protocol</artifactId>
+      <artifactId>interlock-core</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -18,6 +18,6 @@ public record ServiceStatus(
         int outstandingPermitCount,
         long verificationMismatchCount,
         List<Member> members) {
-    /** A member of the cluster. Only the leader knows {@code lagEntries}. */
+    /** A member of the cluster. Only the leader reports {@code lagEntries}. */
     public record Member(String replicaId, String address, boolean isVoter, long lagEntries) {}
 }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** One {@code interlock} service in its own JVM. It ends by itself if this JVM dies. */
+/** One {@code interlock} service in its own JVM. It exits when this JVM terminates. */
 public final class ChildProcess {
     private static final String SUPERVISED_PROPERTY = "interlock.supervised";
     private static final String MAIN_CLASS = "io.interlock.cli.Main";

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
-/** Replicas, gateways and simulated stations as child processes on loopback ports. A child that dies stays down. */
+/** Replicas, gateways and simulated stations as child processes on loopback ports. No child is restarted. */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);

@@ -65,7 +65,7 @@ public final class LocalClusterOptions {
         return this;
     }
 
-    /** Makes the first {@code count} stations of the model speak IEC 104. */
+    /** Makes the first {@code count} stations of the model use IEC 104. */
     public LocalClusterOptions withIec104Stations(int count) {
         iec104StationCount = count;
         return this;

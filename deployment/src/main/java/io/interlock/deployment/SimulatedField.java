@@ -21,7 +21,7 @@ public final class SimulatedField {
     /**
      * Settings that may change between runs.
      *
-     * @param iec104Ports a port for each of the first stations that have points, which then speak IEC 104
+     * @param iec104Ports a port for each of the first stations that have points, which then use IEC 104
      * @param isRecorded whether each process records its events in {@code NAME.jsonl}
      */
     public record Settings(

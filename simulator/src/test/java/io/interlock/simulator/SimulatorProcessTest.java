@@ -7,9 +7,8 @@ import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.simulator.SimulatorConfiguration.Grid;
 import io.interlock.simulator.SimulatorConfiguration.HostedStation;
-import io.interlock.transport.CertificateAuthority;
 import io.interlock.transport.Identity;
-import io.interlock.transport.TlsFiles;
+import io.interlock.transport.TestCertificates;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -50,14 +49,9 @@ class SimulatorProcessTest {
                         .addBreaker("a/b +é%", "c", "d", CLOSED)
                         .addSensor("V", "d")
                         .buildDefinition());
-        CertificateAuthority authority = CertificateAuthority.generate();
-        for (Identity identity : List.of(SimulatorConfiguration.IDENTITY, new Identity(Identity.Role.STATION, "A"))) {
-            TlsFiles files = TlsFiles.locate(directory, identity);
-            CertificateAuthority.Credentials credentials = authority.issueCertificate(identity, List.of());
-            Files.writeString(files.caCertificate(), authority.getCredentials().certificatePem());
-            Files.writeString(files.certificate(), credentials.certificatePem());
-            Files.writeString(files.privateKey(), credentials.privateKeyPem());
-        }
+        TestCertificates certificates = new TestCertificates(directory);
+        certificates.writeFiles(SimulatorConfiguration.IDENTITY);
+        certificates.writeFiles(new Identity(Identity.Role.STATION, "A"));
         try (ServerSocket gridSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 ServerSocket controlSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             configuration = new SimulatorConfiguration(

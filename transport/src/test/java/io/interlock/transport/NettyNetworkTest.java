@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -23,7 +22,6 @@ class NettyNetworkTest {
     private static final Identity STATION = new Identity(Identity.Role.STATION, "Saint-Étienne / 1+2");
     private static final Framing FRAMING = Framing.ofLengthPrefix(1 << 16);
 
-    private final CertificateAuthority authority = CertificateAuthority.generate();
     private final NettyEventLoop loop = new NettyEventLoop("test");
     private final RecordingHandler server = new RecordingHandler();
     private final RecordingHandler client = new RecordingHandler();
@@ -31,13 +29,15 @@ class NettyNetworkTest {
     @TempDir
     Path directory;
 
+    private TestCertificates certificates;
     private String address;
     private Cancellable listener;
 
     @BeforeEach
     void startListener() throws IOException {
+        certificates = new TestCertificates(directory);
         address = "127.0.0.1:" + TestPorts.findFreePort();
-        listener = createNetwork(authority, GATEWAY).listen(loop, address, FRAMING, () -> server);
+        listener = createNetwork(GATEWAY).listen(loop, address, FRAMING, () -> server);
     }
 
     @AfterEach
@@ -62,7 +62,9 @@ class NettyNetworkTest {
 
     @Test
     void rejectsClientCertificateOfAnotherAuthority() throws Exception {
-        createNetwork(CertificateAuthority.generate(), STATION).connect(loop, address, GATEWAY, FRAMING, client);
+        var untrustedCredentials = CertificateAuthority.generate().issueCertificate(STATION, List.of());
+        NettyNetwork.createWithTls(certificates.writeFiles(STATION, untrustedCredentials))
+                .connect(loop, address, GATEWAY, FRAMING, client);
         // In TLS 1.3 the client finishes its handshake before the server checks its certificate.
         String event = client.takeEvent();
         assertThat(event.startsWith("open") ? client.takeEvent() : event).startsWith("close");
@@ -71,8 +73,7 @@ class NettyNetworkTest {
 
     @Test
     void rejectsServerWithAnotherIdentity() throws Exception {
-        createNetwork(authority, STATION)
-                .connect(loop, address, new Identity(Identity.Role.GATEWAY, "g2"), FRAMING, client);
+        createNetwork(STATION).connect(loop, address, new Identity(Identity.Role.GATEWAY, "g2"), FRAMING, client);
         assertThat(client.takeEvent()).isEqualTo("close the peer is gateway g1, expected gateway g2");
     }
 
@@ -97,9 +98,9 @@ class NettyNetworkTest {
     @Test
     void reconnectsAfterRefusedAttempt() throws Exception {
         listener.cancel();
-        Reconnector.start(createNetwork(authority, STATION), loop, address, GATEWAY, FRAMING, 10_000_000, client);
+        Reconnector.start(createNetwork(STATION), loop, address, GATEWAY, FRAMING, 10_000_000, client);
         assertThat(client.takeEvent()).startsWith("close cannot connect to " + address);
-        listener = createNetwork(authority, GATEWAY).listen(loop, address, FRAMING, () -> server);
+        listener = createNetwork(GATEWAY).listen(loop, address, FRAMING, () -> server);
         assertThat(server.takeEvent()).isEqualTo("open " + STATION);
     }
 
@@ -117,23 +118,18 @@ class NettyNetworkTest {
                             Addresses.parse(address).getPort())
                     .close();
         }
-        Reconnector.start(createNetwork(authority, STATION), loop, address, GATEWAY, FRAMING, 100_000_000, client);
+        Reconnector.start(createNetwork(STATION), loop, address, GATEWAY, FRAMING, 100_000_000, client);
         assertThat(server.takeEvent()).isEqualTo("open " + STATION);
     }
 
     private void connectStation(Framing framing) throws Exception {
-        createNetwork(authority, STATION).connect(loop, address, GATEWAY, framing, client);
+        createNetwork(STATION).connect(loop, address, GATEWAY, framing, client);
         assertThat(client.takeEvent()).isEqualTo("open " + GATEWAY);
         assertThat(server.takeEvent()).isEqualTo("open " + STATION);
     }
 
-    private Network createNetwork(CertificateAuthority issuer, Identity identity) throws IOException {
-        TlsFiles files = TlsFiles.locate(directory, identity);
-        CertificateAuthority.Credentials credentials = issuer.issueCertificate(identity, List.of());
-        Files.writeString(files.caCertificate(), authority.getCredentials().certificatePem());
-        Files.writeString(files.certificate(), credentials.certificatePem());
-        Files.writeString(files.privateKey(), credentials.privateKeyPem());
-        return NettyNetwork.createWithTls(files);
+    private Network createNetwork(Identity identity) throws IOException {
+        return NettyNetwork.createWithTls(certificates.writeFiles(identity));
     }
 
     private static final class RecordingHandler implements ConnectionHandler {

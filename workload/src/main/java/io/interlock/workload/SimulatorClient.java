@@ -10,11 +10,8 @@ import io.interlock.protocol.simulator.ControlMessages.Accidents;
 import io.interlock.protocol.simulator.ControlMessages.Counters;
 import io.interlock.protocol.simulator.ControlMessages.DeviceState;
 import io.interlock.protocol.simulator.ControlMessages.DeviceUpdate;
-import io.interlock.protocol.simulator.ControlMessages.DropLinksRequest;
 import io.interlock.protocol.simulator.ControlMessages.GridSummary;
-import io.interlock.protocol.simulator.ControlMessages.RestartRequest;
 import io.interlock.protocol.simulator.ControlMessages.ScenarioRequest;
-import io.interlock.protocol.simulator.ControlMessages.SensorUpdate;
 import io.interlock.protocol.simulator.ControlMessages.Settings;
 import io.interlock.protocol.simulator.ControlMessages.StationUpdate;
 import io.interlock.protocol.simulator.ControlMessages.TrueState;
@@ -53,20 +50,8 @@ public final class SimulatorClient implements AutoCloseable {
         sendJson(HttpMethod.PUT, "/devices/" + encodeSegment(deviceId), update);
     }
 
-    public void updateSensor(String sensorId, SensorUpdate update) {
-        sendJson(HttpMethod.PUT, "/sensors/" + encodeSegment(sensorId), update);
-    }
-
     public void updateStation(String stationId, StationUpdate update) {
         sendJson(HttpMethod.PUT, "/stations/" + encodeSegment(stationId), update);
-    }
-
-    public void restartStation(String stationId, RestartRequest request) {
-        sendJson(HttpMethod.POST, "/stations/" + encodeSegment(stationId) + "/restart", request);
-    }
-
-    public void dropLinks(String stationId, DropLinksRequest request) {
-        sendJson(HttpMethod.POST, "/stations/" + encodeSegment(stationId) + "/drop-links", request);
     }
 
     /** Applies {@code update}, and returns the resulting settings. */

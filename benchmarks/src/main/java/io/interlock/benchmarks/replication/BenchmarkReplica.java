@@ -1,19 +1,18 @@
 package io.interlock.benchmarks.replication;
 
+import io.interlock.deployment.CertificateIssuer;
 import io.interlock.replication.LogListener;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicatedLogs;
 import io.interlock.replication.ReplicationEnvironment;
 import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.storage.FileStorage;
-import io.interlock.transport.CertificateAuthority;
 import io.interlock.transport.Identity;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.NettyNetwork;
 import io.interlock.transport.TlsFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -39,14 +38,11 @@ final class BenchmarkReplica implements LogListener {
     private final NettyEventLoop applicationLoop = new NettyEventLoop("application");
     private final Executor backgroundExecutor = Executors.newFixedThreadPool(2, THREAD_FACTORY);
 
-    BenchmarkReplica(String id, Map<String, String> addresses, Path directory, CertificateAuthority authority)
+    BenchmarkReplica(String id, Map<String, String> addresses, Path directory, CertificateIssuer issuer)
             throws IOException {
         Identity identity = new Identity(Identity.Role.REPLICA, id);
         TlsFiles tlsFiles = TlsFiles.locate(directory, identity);
-        CertificateAuthority.Credentials credentials = authority.issueCertificate(identity, List.of());
-        Files.writeString(tlsFiles.caCertificate(), authority.getCredentials().certificatePem());
-        Files.writeString(tlsFiles.certificate(), credentials.certificatePem());
-        Files.writeString(tlsFiles.privateKey(), credentials.privateKeyPem());
+        issuer.writeTlsFiles(directory, List.of(identity), List.of());
         FileStorage storage = new FileStorage(directory.resolve(id));
         ReplicatedLogs.bootstrap(storage, id, 1, addresses, null);
         log = ReplicatedLogs.create(

@@ -1,9 +1,9 @@
 package io.interlock.benchmarks.replication;
 
+import io.interlock.deployment.CertificateIssuer;
 import io.interlock.deployment.PortAllocator;
 import io.interlock.replication.storage.FileStorage;
 import io.interlock.replication.storage.WritableFile;
-import io.interlock.transport.CertificateAuthority;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -71,10 +71,10 @@ public final class ReplicatedLogBenchmark {
         try (PortAllocator ports = new PortAllocator()) {
             List.of("r1", "r2", "r3").forEach(id -> addresses.put(id, "127.0.0.1:" + ports.allocatePorts(1)));
         }
-        CertificateAuthority authority = CertificateAuthority.generate();
+        CertificateIssuer issuer = CertificateIssuer.create(directory);
         List<BenchmarkReplica> replicas = new ArrayList<>();
         for (String id : addresses.keySet()) {
-            replicas.add(new BenchmarkReplica(id, addresses, directory, authority));
+            replicas.add(new BenchmarkReplica(id, addresses, directory, issuer));
         }
         replicas.forEach(replica -> replica.log.start(replica));
         return replicas;

@@ -13,7 +13,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
-/** Asks each replica for its own status. */
+/** Queries the status of each replica. */
 @AutoService(Subcommand.class)
 @Command(name = "status", description = "Show the status of each replica. Exits with 1 unless all are ready.")
 public final class StatusCommand extends ClientCommand {

@@ -37,7 +37,7 @@ final class BusbarLayout {
             return row * ROW_PITCH;
         }
 
-        /** Makes room for the label of a busbar without bays, which starts at {@code defaultX} if it has no position. */
+        /** Reserves space for the label of a busbar without bays, which starts at {@code defaultX} if it has no position. */
         void ensureMinimumLength(int defaultX) {
             if (xRange.getCount() == 0) {
                 xRange.accept(defaultX);

@@ -9,7 +9,7 @@ import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.TopologyState;
 import java.util.Map;
 
-/** Describes commands, permits and unknown readings with the names that an operator knows. */
+/** Describes commands, permits and unknown readings by their display names. */
 final class ReasonTexts {
     private final TopologyState state;
     private final GridModel model;

@@ -60,7 +60,7 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     /** Runs once, after either end has closed the connection. */
     protected void handleClose() {}
 
-    /** Tells the station about an error, if the protocol has a message for that. */
+    /** Sends an error to the station, if the protocol has a message for that. */
     protected void sendError(String message, boolean isFatal) {}
 
     @Override

@@ -3,7 +3,7 @@ package io.interlock.gateway.stream;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import java.util.Map;
 
-/** What drivers need to know from the leader. Until a leader has sent its catalog, there are no stations. */
+/** The leader's data that drivers read. Until a leader has sent its catalog, there are no stations. */
 public record ClusterView(long incarnation, String catalogId, Map<String, StationPoints> stations) {
     public static final ClusterView INITIAL = new ClusterView(0, "", Map.of());
 

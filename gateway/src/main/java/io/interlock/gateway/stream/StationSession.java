@@ -6,7 +6,7 @@ import io.interlock.core.telemetry.FieldCommand;
 public interface StationSession {
     void deliverCommand(FieldCommand command);
 
-    /** Records a problem that does not end the session, and tells the station if the protocol can. */
+    /** Records a problem that does not end the session, and reports it to the station if the protocol allows. */
     void reportProblem(String message);
 
     void close(String reason);

@@ -32,7 +32,7 @@ public sealed interface ReplicaToGateway {
      */
     record LeaderHeartbeat(long term, long incarnation, long logTimeMs, String catalogId) implements ReplicaToGateway {}
 
-    /** All that a gateway knows of the model. It answers a {@link GatewayToReplica.CatalogRequest}. */
+    /** The part of the model that a gateway needs. It answers a {@link GatewayToReplica.CatalogRequest}. */
     record Catalog(String catalogId, List<StationPoints> stations) implements ReplicaToGateway {}
 
     /**

@@ -16,15 +16,13 @@ import io.interlock.protocol.codec.Json;
 import io.interlock.server.process.ClusterBootstrap;
 import io.interlock.server.process.ReplicaConfiguration;
 import io.interlock.server.process.ReplicaProcess;
-import io.interlock.transport.CertificateAuthority;
 import io.interlock.transport.Identity;
-import io.interlock.transport.TlsFiles;
+import io.interlock.transport.TestCertificates;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -41,13 +39,7 @@ final class TestReplica implements AutoCloseable {
     private final ReplicaProcess process;
 
     TestReplica(Path directory, OidcSettings oidc) throws IOException, InterruptedException {
-        CertificateAuthority authority = CertificateAuthority.generate();
-        Identity identity = new Identity(Identity.Role.REPLICA, "r1");
-        CertificateAuthority.Credentials credentials = authority.issueCertificate(identity, List.of("127.0.0.1"));
-        TlsFiles files = TlsFiles.locate(directory, identity);
-        Files.writeString(files.caCertificate(), authority.getCredentials().certificatePem());
-        Files.writeString(files.certificate(), credentials.certificatePem());
-        Files.writeString(files.privateKey(), credentials.privateKeyPem());
+        new TestCertificates(directory).writeFiles(new Identity(Identity.Role.REPLICA, "r1"), "127.0.0.1");
         ReplicaConfiguration configuration = ReplicaConfiguration.of(
                 "r1",
                 directory.resolve("data"),

@@ -125,7 +125,7 @@ final class Drives {
         }
     }
 
-    /** A station that restarts forgets its commands, so its relays release those that have not begun to move. */
+    /** A station that restarts discards its commands, so its relays release those that have not begun to move. */
     void cancelWaitingOperations(String stationId) {
         for (Operation operation : getAllOperations()) {
             if (!operation.isTraveling && operation.device.station().equals(stationId)) {

@@ -81,7 +81,7 @@ public final class Field {
         return catalog.getModel();
     }
 
-    /** Applies {@code update}. The result tells whether the station has applied it too. */
+    /** Applies {@code update}. The result is whether the station has applied it too. */
     public CompletableFuture<Boolean> updateDevice(String deviceId, DeviceUpdate update) {
         Device device = catalog.getDevice(deviceId);
         if (update.stuck() != null) {

@@ -91,7 +91,7 @@ final class HostConnection implements ConnectionHandler {
         }
     }
 
-    /** Returns a future that tells whether the host applied everything that was sent so far. */
+    /** Returns a future of whether the host applied everything that was sent so far. */
     CompletableFuture<Boolean> sendBarrier() {
         if (pendingBarriers.size() >= MAX_PENDING_BARRIERS) {
             return CompletableFuture.completedFuture(false);

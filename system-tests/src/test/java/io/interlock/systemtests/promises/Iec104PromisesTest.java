@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A mixed cluster of real processes: stations A, B and C speak IEC 104 over TLS, and T and F the station link. */
+/** A mixed cluster of real processes: stations A, B and C use IEC 104 over TLS, and T and F the station link. */
 class Iec104PromisesTest {
     private static TestCluster cluster;
 

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 
 /** Every reading that a decision takes as known was true at some instant of the preceding 2 s of true time. */
 final class FreshnessChecker implements PromiseChecker {
-    /** A simulated station learns of a change through the network, and can vouch only for what it has learned. */
+    /** A simulated station receives changes through the network, so its watermark covers only those it has received. */
     private static final long MAX_AGE_NS = SECONDS.toNanos(2) + FaultInjector.MAX_LATENCY_NS;
 
     private final Map<String, TreeMap<Long, String>> valuesByPoint = new TreeMap<>();

@@ -1,2 +1,2 @@
-/** A narrated, self-checking tour of a running cluster. */
+/** A narrated, self-checking demonstration of a running cluster. */
 package io.interlock.workload.demo;

@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Draws procedures from stations with Zipf-like frequencies, and keeps two operators out of the same bay. */
+/** Draws procedures from stations with Zipf-like frequencies, and never assigns one bay to two operators. */
 final class WorkPlanner {
     private static final int MAX_DRAW_COUNT = 20;
 

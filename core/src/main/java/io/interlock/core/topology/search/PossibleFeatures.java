@@ -41,7 +41,7 @@ public final class PossibleFeatures {
         return component.possibleFeatures;
     }
 
-    /** A dead area that borders on a source gives up, instead of flooding the live grid as well. */
+    /** The search of a dead area aborts at a source, instead of traversing the live grid as well. */
     private static int collectMembers(ContractedGraph graph, List<Component> members, boolean stopAtSource) {
         int features = Features.NONE;
         for (int head = 0; head < members.size(); head++) {
@@ -62,7 +62,7 @@ public final class PossibleFeatures {
                     neighbor.possibleFeatures = Features.NONE;
                     members.add(neighbor);
                 }
-                // Non-zero only for a member of an earlier exploration that gave up.
+                // Non-zero only for a member of an earlier exploration that was aborted.
                 features |= neighbor.possibleFeatures;
             }
         }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** The oracle's own graph, on string ids. It shares no code with the evaluator. */
 final class OracleNetwork {
-    /** Tells whether a switch is closed or a sensor is live. */
+    /** Returns whether a switch is closed or a sensor is live. */
     @FunctionalInterface
     interface World {
         World ALL_OPEN = point -> false;

@@ -131,7 +131,7 @@ public final class EventHub implements AutoCloseable {
         try {
             publishRound();
         } catch (ExecutionException | RuntimeException e) {
-            // Without a quorum there is no heartbeat, which is how subscribers learn that their state is old.
+            // Without a quorum there is no heartbeat, which is how subscribers detect that their state is stale.
             if (!(e.getCause() instanceof ServiceException)) {
                 LoggerFactory.getLogger(EventHub.class).error("Cannot publish events", e);
             }
