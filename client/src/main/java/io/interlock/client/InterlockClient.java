@@ -4,9 +4,7 @@ import io.interlock.protocol.codec.FileAccess;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
@@ -49,10 +47,7 @@ public final class InterlockClient implements AutoCloseable {
         this.settings = settings;
         List<URI> urls = settings.urls().stream().map(Endpoint::parseUrl).toList();
         HttpClientOptions options = createHttpOptions(settings);
-        vertx = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(1)
-                .setUseDaemonThread(true)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        vertx = ClientVertx.createInstance();
         context = vertx.getOrCreateContext();
         HttpClient httpClient =
                 vertx.createHttpClient(options, new PoolOptions().setMaxWaitQueueSize(MAX_PENDING_CALLS));

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,21 +24,26 @@ public final class ChildProcess {
 
     ChildProcess(String command, Path configurationFile, Path logFile, List<String> jvmOptions) {
         this.logFile = logFile;
-        builder = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "@" + JvmOptions.locate(configurationFile),
-                        "--enable-native-access=ALL-UNNAMED",
-                        "-D" + SUPERVISED_PROPERTY + "=true",
-                        MAIN_CLASS,
-                        command,
-                        "--config",
-                        configurationFile.toString())
-                .redirectErrorStream(true)
+        List<String> allJvmOptions = new ArrayList<>(jvmOptions);
+        allJvmOptions.add("@" + JvmOptions.locate(configurationFile));
+        allJvmOptions.add("-D" + SUPERVISED_PROPERTY + "=true");
+        builder = createBuilder(allJvmOptions, command, "--config", configurationFile.toString())
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
-        builder.command().addAll(1, jvmOptions);
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
         process = launchProcess();
+    }
+
+    /** Returns a builder of an {@code interlock} command on this JVM's class path, with its outputs merged. */
+    public static ProcessBuilder createBuilder(List<String> jvmOptions, String... arguments) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add("--enable-native-access=ALL-UNNAMED");
+        command.addAll(jvmOptions);
+        command.add(MAIN_CLASS);
+        command.addAll(List.of(arguments));
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return builder;
     }
 
     /** In a child JVM, exits when the parent's end of standard input closes. Does nothing in any other JVM. */

@@ -7,6 +7,7 @@ import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.rules.RuleModes;
 import io.interlock.deployment.CertificateIssuer;
+import io.interlock.deployment.ChildProcess;
 import io.interlock.deployment.ClusterInitializer;
 import io.interlock.deployment.Deployment;
 import io.interlock.deployment.Deployment.Host;
@@ -200,7 +201,7 @@ public final class ProxiedCluster implements AutoCloseable {
     /** Runs {@code interlock audit verify} on the data of {@code replica}. */
     public Observation.Audit auditReplica(String replica) {
         try {
-            Process audit = ServiceProcess.createBuilder(
+            Process audit = ChildProcess.createBuilder(
                             List.of("-Xmx2g", "-XX:+UseSerialGC"),
                             "audit",
                             "verify",

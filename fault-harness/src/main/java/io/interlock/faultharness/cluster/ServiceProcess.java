@@ -2,13 +2,13 @@ package io.interlock.faultharness.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.deployment.ChildProcess;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +32,7 @@ public final class ServiceProcess {
 
     ServiceProcess(String command, Path configurationFile, Path logFile, boolean hasOwnClock) {
         String jvmOptionsFile = configurationFile.toString().replaceAll("json$", "jvm");
-        builder = createBuilder(
+        builder = ChildProcess.createBuilder(
                         List.of("@" + jvmOptionsFile, "-Dinterlock.supervised=true"),
                         command,
                         "--config",
@@ -54,18 +54,6 @@ public final class ServiceProcess {
 
     public static boolean isFaketimeInstalled() {
         return FAKETIME_LIBRARY.isPresent();
-    }
-
-    /** Returns a builder of an {@code interlock} command on this JVM's class path. */
-    static ProcessBuilder createBuilder(List<String> jvmOptions, String... arguments) {
-        List<String> command = new ArrayList<>(
-                List.of(System.getProperty("java.home") + "/bin/java", "--enable-native-access=ALL-UNNAMED"));
-        command.addAll(jvmOptions);
-        command.add("io.interlock.cli.Main");
-        command.addAll(List.of(arguments));
-        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        return builder;
     }
 
     void prependClassPath(Path directory) {

@@ -22,11 +22,8 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletionException;
@@ -99,14 +96,6 @@ public final class ApiServer implements AutoCloseable {
         workers.shutdownNow();
     }
 
-    static boolean isLoopback(String host) {
-        try {
-            return Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
-        } catch (UnknownHostException e) {
-            return false;
-        }
-    }
-
     private void startListening(HttpServerOptions options, RequestDispatcher dispatcher) {
         Supplier<Deployable> listener = () -> context -> vertx.createHttpServer(options)
                 .connectionHandler(this::admitConnection)
@@ -159,7 +148,7 @@ public final class ApiServer implements AutoCloseable {
                             .setCertValue(readPem(settings.certificate()))
                             .setKeyValue(readPem(settings.privateKey())));
         }
-        if (!isLoopback(address.getHostString())) {
+        if (!Addresses.isLoopback(address.getHostString())) {
             throw new InvalidInputException(
                     "http.address \"%s\" is not a loopback address, so it requires http.certificate and http.privateKey"
                             .formatted(settings.address()));

@@ -18,6 +18,7 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.interlock.core.InvalidInputException;
 import io.interlock.server.http.routing.ProblemException;
+import io.interlock.transport.Addresses;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URL;
@@ -101,7 +102,7 @@ final class JwtVerifier {
     private static URL parseKeysUrl(String text) {
         try {
             URL url = URI.create(text).toURL();
-            boolean isLocalHttp = url.getProtocol().equals("http") && ApiServer.isLoopback(url.getHost());
+            boolean isLocalHttp = url.getProtocol().equals("http") && Addresses.isLoopback(url.getHost());
             if (!url.getProtocol().equals("https") && !isLocalHttp) {
                 throw new InvalidInputException("oidc.jwksUrl \"" + text + "\" must use HTTPS");
             }

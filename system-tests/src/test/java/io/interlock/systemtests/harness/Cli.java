@@ -3,10 +3,10 @@ package io.interlock.systemtests.harness;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.cli.Main;
+import io.interlock.deployment.ChildProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Runs the {@code interlock} command in a new JVM. */
@@ -17,14 +17,8 @@ public final class Cli {
     private Cli() {}
 
     public static ProcessBuilder createProcessBuilder(Object... arguments) {
-        ProcessBuilder builder = new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx2g",
-                "--enable-native-access=ALL-UNNAMED",
-                Main.class.getName());
-        Stream.of(arguments).map(String::valueOf).forEach(builder.command()::add);
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        return builder.redirectErrorStream(true);
+        return ChildProcess.createBuilder(
+                List.of("-Xmx2g"), Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
     }
 
     public static Result runCommand(Object... arguments) {
