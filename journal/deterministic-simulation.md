@@ -51,3 +51,5 @@ Neither replacement was as strict as the original, and both are now restored.
 - **Liveness.** The explanation of seed 193 is right, and the later commands have less time, not more. But the change exempted
   every command of the first 2 s, not only those for a restarted station. A second device in each station is now closed at the
   instant of healing. It must move within 5 s, unless its logged command names a station epoch that has ended.
+
+Seeds 1 to 600 pass with both checks: 5,117 terms, 408,987 decisions and 77,722 executed commands.

@@ -37,5 +37,37 @@ a process first, so all five kills in the third row were detected by the timeout
 ZGC's heap is shared memory, for which this machine has huge pages disabled. Closed connections remain a signal because they cost
 nothing: the other follower refuses the pre-vote if it still hears the leader.
 
-**Open.** The 85 ms median is not met. The two candidates are huge pages and a timeout of about 50 ms. Both need a quiet machine to
-judge, and the shorter timeout needs a 30-minute run for spurious elections. The default stays at 100 ms.
+## A timeout of 50 ms, and warm takeovers
+
+The figures above are for a default of 100 ms. It is now 50 ms for detection only: elections, connections and syncs keep their
+timeouts, because those include round trips and disks. In simulation a pause, power-off or partition now takes at most 85 ms.
+
+**Measured** on a dedicated 32-core AMD EPYC virtual machine, with G1 and huge pages, and all links through the benchmark's proxies.
+Every JVM was under a minute old and still compiling, which kept about 12 cores busy for each cluster.
+
+    scripts/benchmark -XX:+UseZGC io.interlock.benchmarks.replication.FailoverBenchmark --directory DIRECTORY \
+        --trials 1 --rest-seconds 2 --fault PAUSE,CUT_OFF,KILL,KILL,KILL_GATEWAY
+
+The timeout alone, with two clusters side by side and kills only, gains little, because the sockets now close after 30-70 ms:
+
+| `leaderTimeoutMs` | Gaps, ms | Median | Slowest answer |
+| --- | --- | --- | --- |
+| 100 | 108, 113, 125, 154, 156, 162, 166, 201 | 155 | 201 |
+| 50 | 93, 101, 120, 140, 143, 159, 189, 201 | 141 | 257 |
+
+We keep 50 ms for the faults that close no socket. The rest of the gap was cold code in a first-time leader, so both warm-ups now
+repeat elections and takeovers. That change alone, with one cluster, in three alternating runs:
+
+| Fault | Gaps before, ms | Gaps after, ms | Slowest answer before / after |
+| --- | --- | --- | --- |
+| Kill | 62, 73, 96, 97, 153 | 39, 67, 74, 75, 104 | 155 / 132 |
+| Pause, to a first-time leader | 106, 115, 124 | 85, 88, 102 | 149 / 112 |
+| Cut-off | 83, 87, 119 | 68, 78, 92 | 119 / 92 |
+
+After a kill, detection takes 35-55 ms, the election 5-18, the first commit and the copy of the state 4-18, and the commits of the
+term's first entry and of the request the rest. In these 22 trials no request failed, no station turned unknown, and each fault took
+one term.
+
+**Open.** These are 3 to 5 trials for each fault, not 30. The runs were stopped at 50 s, before a gateway kill had completed; two on
+the shared machine had slowest answers of 12 and 21 ms and no unknown station. There has been no 30-minute run for spurious
+elections at 50 ms. Two of the eight side-by-side clusters, one with each timeout, had an extra election while they started.
