@@ -1,0 +1,80 @@
+# Tests on separate machines
+
+**Problem.** On one machine a killed process keeps its page cache, a proxy delivers held bytes as soon as a partition
+heals, and a round trip costs nothing. None of the other tests could therefore find a missing sync or a stalled connection.
+
+All hosts were AMD EPYC virtual machines with JDK 25. Their network was a user-space tunnel that ran on their own cores
+and carried at most about 80,000 packets a second from one host, and the hypervisor took up to a core from a busy host.
+Tails are therefore pessimistic. Each figure is from one run unless stated otherwise. Current results are in
+[performance](../docs/performance.md#separate-machines).
+
+## Retransmission backoff
+
+The first fault run (3c1db44; five replicas, three sites 20 ms apart, 11 network faults and pauses) broke no safety promise,
+but missed the 5 s recovery limit three times. TCP retransmits about 0.2, 0.6, 1.4, 3, 6, 13 and 26 s after the first loss,
+and a station kept its link through that silence. A second cause added to it: with most stations unknown, one check
+took hundreds of milliseconds, and delayed the telemetry that would have made the stations known again.
+
+| Partition | Seconds from healing until all stations are fresh | With both fixes (32cd279) |
+| --- | --- | --- |
+| Gateways from stations, 15 s | 14.7 | 0.8 |
+| Gateways from stations, 7 s | 15.3 | 1.3 |
+| Gateways from replicas, 15 s | 7.0 | 0.8 |
+
+Gateways already replaced their connection to a silent leader, so the last row shows the work budget for a command alone.
+The other fix was not measured alone. It has three parts, each with a test on `SimulatedWorld.healWithBackoff`:
+
+- A station closes a link after 5 s without a probe.
+- A gateway closes its connection to a follower that answers no keep-alive. Otherwise a later failover would depend on it.
+- The IEC 104 interrogation timeout is 8 s instead of 10 s. IEC 104 did not run on separate machines.
+
+TCP keep-alive does not apply while data is unacknowledged. `TCP_USER_TIMEOUT` would do, but Java's sockets do not offer it.
+
+**The cost.** A saturated gateway looks like a partition, and the new handshakes add to its load. With 4,200 stations on two
+gateways of 2 cores, at 150,000 updates/s, the fewest fresh stations were 3,030 without the probe timeout and 179 with it.
+All links returned when the load ended. We kept the timeout: such a gateway is too small either way.
+
+## Other faults
+
+- **Power loss** of the leader, a follower, two replicas, a site and all replicas lost no decision.
+- **A power cut of all replicas** at first took 8.1 s from launch to a permit, because the HTTP port opened after the
+  warm-up. Serving during the warm-up gave 5.5, 6.1, 7.0 and 8.0 s. In the fastest run, 4.9 s passed before the election.
+- **A full disk** stopped its replica with a clear message. In one run no write failed during the 14 s of the fault, so it tested nothing.
+- **A leader that reached its followers but no gateway** stayed the leader, with all stations unknown, for the whole
+  partition. It now hands over, and the longest time without a permit was 1.3 s.
+- **A wall clock five days ahead** for 8 s left those decisions at the top of the list. Lists are now in log order.
+- **A destroyed leader host** was replaced under load. The new one copied 84,000 decisions, and was ready 17 s after launch.
+- **Failover between sites** needs five sequential round trips after the timeout: pre-vote, vote, two commits and the request.
+  At 20 ms, five cut-offs of the leader delayed 12 of 10,780 answers beyond 250 ms, to at most 347 ms. Merging the two
+  commits would save one round trip; we did not try it.
+
+## The deployment guide
+
+We followed it on a Java runtime without development tools, as an unprivileged user. The hosts did not run systemd, so
+the units only passed `systemd-analyze verify`, and a shell loop restarted the processes. The guide's `init` command failed
+with `--simulator`, which added `admin1` a second time. The guide also left a token readable by all users, and did not say how
+to connect the command line or wait for a gateway. A backup of 84,000 decisions took 6 s and 22 MB, and its restore 11 s.
+
+## Tenfold
+
+| Commit | Gateways | p50, p99, max (ms) | Finding |
+| --- | --- | --- | --- |
+| 3c1db44 | 4, then 2 | collapsed | Stale stations made conflict checks take seconds, which kept the stations stale. The watchdog stopped two leaders in turn |
+| a35294f | 8 | 14, 396, 0.5% shed | One work budget covers the whole command. The stations also moved from two hosts to eight |
+| 32cd279 | 8 | 12, 69, 275 | G1, and cheaper watermarks and permit polls |
+| 12a30d1 | 8 | 7.1, 44, 124 | A resent command is encoded once, not for each gateway. That work had 18% of the samples in the state thread's busiest intervals. The commits in between changed the checks too |
+| 851d9a6 | 8 | 6.3, 21, 63 | Little changed since the previous row, so the difference shows the spread between runs |
+| 851d9a6 | 4 | 18, 6.4% shed | The gateways' hosts were saturated, and some stations became stale |
+
+We wrongly blamed the gateways for the first stale stations: eight gateways did no better than two.
+The tunnels of the two station hosts were saturated, with a round trip of 46 ms. With eight station hosts, ingest grew with
+the gateways.
+
+On 32cd279, one run killed the leader, rebuilt it from an empty disk in 21 s, and killed a gateway. The longest gap was
+125 ms, and 0.6% of the commands were shed. Starting a flight recording on a leader with a 50 ms timeout caused an election.
+
+## A storm after a quiet period
+
+On 3c1db44, with all seven processes on 4 cores, the first storm after a quiet hour had answers of up to 4.2 s. After only a
+quiet minute they took up to 1.3 s, so much of the delay came from cold code in all processes, the client included, that competed
+for the cores. On 851d9a6 the same quiet minute gave at most 209 ms. An idle cluster wrote about 350 MB an hour on each replica.
