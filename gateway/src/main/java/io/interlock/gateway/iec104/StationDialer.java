@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Dials one station while the model has it, with a new session for each connection. An attempt is abandoned after t0.
  * The random delay before each attempt spreads the handshakes and interrogations of many stations over time.
+ *
+ * <p>A gateway without a catalog already connects, and starts the session once the catalog arrives. After a power cut
+ * the TLS handshakes then overlap the start of the replicas.
  */
 final class StationDialer implements Cancellable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StationDialer.class);
@@ -50,7 +53,7 @@ final class StationDialer implements Cancellable {
         if (isCancelled) {
             return;
         }
-        if (!context.cluster().get().stations().containsKey(identity.id())) {
+        if (hasCatalog() && !context.cluster().get().stations().containsKey(identity.id())) {
             scheduleAttempt();
             return;
         }
@@ -60,9 +63,14 @@ final class StationDialer implements Cancellable {
         station.network().connect(loop, station.socketAddress(), identity, LinkLayer.FRAMING, attempt);
     }
 
+    private boolean hasCatalog() {
+        return !context.cluster().get().stations().isEmpty();
+    }
+
     private final class Attempt implements ConnectionHandler {
         private Cancellable timeout = () -> {};
         private @Nullable Iec104Session session;
+        private @Nullable Connection idleConnection;
         private boolean isEnded;
 
         @Override
@@ -70,6 +78,11 @@ final class StationDialer implements Cancellable {
             timeout.cancel();
             if (isEnded || isCancelled) {
                 connection.close("the attempt was abandoned");
+                return;
+            }
+            if (!hasCatalog()) {
+                idleConnection = connection;
+                timeout = loop.schedule(driver.interrogationIntervalNs(), () -> onOpen(connection));
                 return;
             }
             isFailureLogged = false;
@@ -81,6 +94,8 @@ final class StationDialer implements Cancellable {
         public void onFrame(byte[] payload) {
             if (session != null) {
                 session.onFrame(payload);
+            } else if (idleConnection != null) {
+                idleConnection.close("a frame arrived before the gateway had a catalog");
             }
         }
 
