@@ -1,7 +1,7 @@
 # Start-up and the first command
 
 **Problem.** On the baseline, the slowest answer in the first 10 s took 268 to 315 ms on an idle 32-core machine, and a
-cluster of 4,200 stations took 68 s to start.
+cluster of 4,200 stations took 41 s to start.
 
 ## The first command
 
@@ -17,8 +17,8 @@ can, and only its readiness waits for the warm-up, which is what `up` and a roll
 
 | Change | Measured by itself |
 | --- | --- |
-| Load TLS keys into a JKS store instead of Netty's default PKCS #12 store | Key derivation took 7.3 s of the simulator's CPU time at 420 stations. 4,200 stations start in 44-51 s instead of 68 s |
-| G1 instead of ZGC for replicas | 4,200 stations start in 30 s instead of 51 s |
+| Load TLS keys into a JKS store instead of Netty's default PKCS #12 store | Key derivation took 7.3 s of the simulator's CPU time at 420 stations. On 32 cores it gains no wall time: 4,200 stations took 41 s before and 44 s after |
+| G1 instead of ZGC | 4,200 stations start in 30-33 s instead of 44 s. The first run on a new virtual machine takes 51-52 s with either |
 | C1 only, for few cores or a tiny grid | 420 stations start in 11.7 s instead of 18.4 s |
 
 What remains is class loading, writing the model and the certificates, and the warm-up itself. A class data archive was not

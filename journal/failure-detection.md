@@ -68,6 +68,17 @@ After a kill, detection takes 35-55 ms, the election 5-18, the first commit and 
 term's first entry and of the request the rest. In these 22 trials no request failed, no station turned unknown, and each fault took
 one term.
 
-**Open.** These are 3 to 5 trials for each fault, not 30. The runs were stopped at 50 s, before a gateway kill had completed; two on
-the shared machine had slowest answers of 12 and 21 ms and no unknown station. There has been no 30-minute run for spurious
+**Thirty trials each**, with `--rest-seconds 1` and two clusters side by side. No request failed, no station turned unknown, and
+each fault of a leader took one term.
+
+| Fault | Gaps, ms | Median | Slowest answer |
+| --- | --- | --- | --- |
+| Kill | 83-142 | 114 | 146 |
+| Pause | 54-106 | 68 | 106 |
+| Cut-off | 53-74 | 62 | 75 |
+| Gateway kill | 6-44 | 10 | 54 |
+
+**Open.** Kills miss the 85 ms median. From the second kill on, the successor was the replica that had just restarted, because
+a tie goes to the lowest id. Preferring the replica that has run longest may close the gap; it was not tried.
+There has been no 30-minute run for spurious
 elections at 50 ms. Two of the eight side-by-side clusters, one with each timeout, had an extra election while they started.

@@ -45,3 +45,9 @@ real changes for the gateway, the log and the section versions. The side effect:
 - A disconnector takes 3-6 s, so 60 commands/s already keep about 220 permits outstanding, and 40 operators who each wait
   for their device could not reach that rate. Operators therefore run several jobs. The grid cannot move 10,000 devices a
   second, so beyond one job for each station, commands are decided and logged but cancelled if permitted.
+
+## One process for each station
+
+`bench --https --stations-per-process 1 --duration 20`, once, on an otherwise idle 32-core machine. The 420 station processes
+were fresh after 57 s. Each had 100-101 MiB resident, 41 GiB in all with shared pages counted for each, and together they used
+7.8 cores. Requests had p50 4.3 ms and p99 10.3 ms, and there was no accident. One process for all stations needs 420 MiB and 0.5 cores.

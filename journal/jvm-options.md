@@ -29,6 +29,8 @@ was wrong. One cluster at a time:
 
 ZGC's barriers cost CPU time on the one thread that is the bottleneck, and its heap is shared memory, for which huge pages are
 usually disabled. Queueing behind a busier thread cost more than G1's pauses. Shenandoah was not tried at this size.
+The ZGC row was the first run on a new virtual machine, and we found later that such runs are slower, so it overstates the
+difference. An earlier ZGC run that was not the first had p99 247 ms at 73%, and the baseline had 73 ms.
 
 The last row has a fixed young generation because G1 with a pause goal grew a replica to 2,136 MiB under overload at 420
 stations; with the fixed size it stayed at 919 MiB. The same change took a tenfold gateway from 1,550 to 850 MiB (ZGC: 2,290).
