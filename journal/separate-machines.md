@@ -39,7 +39,7 @@ All links returned when the load ended. We kept the timeout: such a gateway is t
 - **Power loss** of the leader, a follower, two replicas, a site and all replicas lost no decision.
 - **A power cut of all replicas** at first took 8.1 s from launch to a permit, because the HTTP port opened after the
   warm-up. Serving during the warm-up gave 5.5, 6.1, 7.0 and 8.0 s. In the fastest run, 4.9 s passed before the election.
-- **A full disk** stopped its replica with a clear message. In one run no write failed during the 14 s of the fault, so it tested nothing.
+- **A full disk** stopped its replica with a clear message. In one run no write failed during the 14 s of the fault, so it tested nothing; a longer fault on the same build stopped the replica after 15 s.
 - **A leader that reached its followers but no gateway** stayed the leader, with all stations unknown, for the whole
   partition. It now hands over, and the longest time without a permit was 1.3 s.
 - **A wall clock five days ahead** for 8 s left those decisions at the top of the list. Lists are now in log order.
@@ -77,4 +77,5 @@ On 32cd279, one run killed the leader, rebuilt it from an empty disk in 21 s, an
 
 On 3c1db44, with all seven processes on 4 cores, the first storm after a quiet hour had answers of up to 4.2 s. After only a
 quiet minute they took up to 1.3 s, so much of the delay came from cold code in all processes, the client included, that competed
-for the cores. On 851d9a6 the same quiet minute gave at most 209 ms. An idle cluster wrote about 350 MB an hour on each replica.
+for the cores. On 851d9a6 the same quiet minute gave at most 209 ms, and 28 quiet minutes on separate hosts 74 ms.
+We did not repeat the full hour. An idle cluster wrote about 350 MB an hour on each replica.
