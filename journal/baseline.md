@@ -24,3 +24,10 @@ The French grid took 98 s to start with `up`, of which 28 s were one fsync for e
 line `.CTLOL31FINS` was then isolated in 5 commands and restored in 4.
 
 Three gaps showed: a cold JVM misses 250 ms, the tail is above 10 ms, and checks slow down on a grid with faults.
+
+## Against release 1.0.0
+
+Three alternating runs of the storm, blackout and islands scenarios on 32 cores gave the rows in
+[performance](../docs/performance.md). An earlier series of 30 s storms had p99 6.1 to 7.8 ms, against 8.1 to 10.0 for the
+baseline. The gain has a price: the whole runs, start-up included, used 20% more CPU time than the baseline's (median
+1,140 s against 947 s). The longer warm-up and earlier compilation are the likely cause; it was not isolated.
