@@ -87,35 +87,35 @@ deliberately subject to conflicts, and an issued permit ends within 30 s.
 
 These runs follow the fixes above. They use the default options and seed 1, except that A has `--faults 100`.
 
-| | A | B |
-| --- | --- | --- |
-| Commit | `9e568ff` | `2b87bd4` |
-| Result | **failed** `RECOVERY` | **failed** `RECOVERY` |
-| Faults; duration | 100; 627 s | 200; 1,109 s |
-| Load average on 32 cores | 20-45 | 7-29; up to 89 in the last 4 minutes, beside a run of the test suite |
-| Recovery: median, maximum | 0.05 s, 5.51 s | 0.04 s, 5.41 s |
-| Longest time without a permit, the fault included | 15.2 s | 21.5 s |
+| | A | B | C |
+| --- | --- | --- | --- |
+| Commit | `9e568ff` | `2b87bd4` | `9be436b` |
+| Result | **failed** `RECOVERY` | **failed** `RECOVERY` | passed |
+| Faults; duration | 100; 627 s | 200; 1,109 s | 200; 1,077 s |
+| Load average on 32 cores | 20-45 | 7-29; up to 89 in the last 4 minutes, beside a run of the test suite | 6-24 |
+| Recovery: median, maximum | 0.05 s, 5.51 s | 0.04 s, 5.41 s | 0.03 s, 4.33 s |
+| Longest time without a permit, the fault included | 15.2 s | 21.5 s | 14.7 s |
 
-| Promise (cases / violations) | A | B |
-| --- | --- | --- |
-| `DURABLE_DECISIONS` | 382,017 / 0 | 658,534 / 0 |
-| `ONE_VERSION_ORDER` | 74,716 / 0 | 128,799 / 0 |
-| `IDEMPOTENT_REQUESTS` | 133,860 / 0 | 227,624 / 0 |
-| `SAFE_PERMITS` | 30,849 / 0 | 54,244 / 0 |
-| `FRESH_READINGS` | 1,920 / 0 | 3,154 / 0 |
-| `OPENING_EXCEPTION` | 483 / 0 | 745 / 0 |
-| `NO_ACCIDENTS` | 26,756 / 0 | 47,792 / 0 |
-| `SINGLE_USE` | 20,065 / 0 | 35,269 / 0 |
-| `LOGGED_TIMELY_EXECUTION` | 13,378 / 0 | 23,896 / 0 |
-| `EXPIRY` | 536 / 0 | 973 / 0 |
-| `SECTION_CHANGE` | 617 / 0 | 1,112 / 0 |
-| `MODEL_CHANGE` | 27 / 0 | 48 / 0 |
-| `OVERRIDES` | 903 / 0 | 1,911 / 0 |
-| `TAGS` | 41,305 / 0 | 73,610 / 0 |
-| `AUDIT` | 11 / 0 | 11 / 0 |
-| `NO_CRASH` | 141,117 / 0 | 247,921 / 0 |
-| `RECOVERY` | 100 / 1 | 200 / 1 |
-| `PROGRESS` | 3 / 0 | 3 / 0 |
+| Promise (cases / violations) | A | B | C |
+| --- | --- | --- | --- |
+| `DURABLE_DECISIONS` | 382,017 / 0 | 658,534 / 0 | 654,690 / 0 |
+| `ONE_VERSION_ORDER` | 74,716 / 0 | 128,799 / 0 | 128,153 / 0 |
+| `IDEMPOTENT_REQUESTS` | 133,860 / 0 | 227,624 / 0 | 224,899 / 0 |
+| `SAFE_PERMITS` | 30,849 / 0 | 54,244 / 0 | 55,349 / 0 |
+| `FRESH_READINGS` | 1,920 / 0 | 3,154 / 0 | 3,586 / 0 |
+| `OPENING_EXCEPTION` | 483 / 0 | 745 / 0 | 857 / 0 |
+| `NO_ACCIDENTS` | 26,756 / 0 | 47,792 / 0 | 48,290 / 0 |
+| `SINGLE_USE` | 20,065 / 0 | 35,269 / 0 | 35,772 / 0 |
+| `LOGGED_TIMELY_EXECUTION` | 13,378 / 0 | 23,896 / 0 | 24,145 / 0 |
+| `EXPIRY` | 536 / 0 | 973 / 0 | 939 / 0 |
+| `SECTION_CHANGE` | 617 / 0 | 1,112 / 0 | 1,072 / 0 |
+| `MODEL_CHANGE` | 27 / 0 | 48 / 0 | 49 / 0 |
+| `OVERRIDES` | 903 / 0 | 1,911 / 0 | 1,674 / 0 |
+| `TAGS` | 41,305 / 0 | 73,610 / 0 | 74,879 / 0 |
+| `AUDIT` | 11 / 0 | 11 / 0 | 11 / 0 |
+| `NO_CRASH` | 141,117 / 0 | 247,921 / 0 | 239,906 / 0 |
+| `RECOVERY` | 100 / 1 | 200 / 1 | 200 / 0 |
+| `PROGRESS` | 3 / 0 | 3 / 0 | 3 / 0 |
 
 Both violations followed `KILL_CLUSTER`, after which seven JVMs start and warm up at once and compete for one machine.
 
@@ -127,7 +127,8 @@ Both violations followed `KILL_CLUSTER`, after which seven JVMs start and warm u
 After A, four more such faults (`--faults 4 --kinds KILL_CLUSTER`, record not kept) took 4.0 to 4.7 s, so we blamed the
 machine's load and fixed nothing. That was not the whole cause: B's violation came at a load average under 20, before the
 test suite started. Gateways dialed IEC 104 stations only after the catalog had arrived, about 1.2 s behind the other
-stations. Since `057ae9f` they connect first.
+stations. Since `057ae9f` they connect first. C is the only full run with that fix. Its four `KILL_CLUSTER` faults are a
+small sample, and the margin is 0.7 s, so a busier machine may still miss the limit.
 
 `RECOVERY` needs a permit and one ready replica with all stations fresh. It does not limit the time until every replica is
 ready: in B, the one that had to copy the archive again took up to 8.8 s.
