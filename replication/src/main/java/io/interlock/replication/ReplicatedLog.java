@@ -19,7 +19,7 @@ public interface ReplicatedLog {
      * term that commit are always a gap-free prefix of those appended. Each entry either reaches
      * {@link LogListener#onCommit} or is followed by {@link LogListener#onLeaderChange}, after which its outcome is
      * unknown. A large entry delays the entries behind it for the duration of its transfer. The caller must bound its
-     * uncommitted entries: a leader whose backlog exceeds twice {@link #MAX_PAYLOAD_BYTES} steps down.
+     * uncommitted entries: a leader whose backlog exceeds twice {@link #MAX_PAYLOAD_BYTES} steps down. Thread-safe.
      */
     void append(long term, byte[] payload);
 

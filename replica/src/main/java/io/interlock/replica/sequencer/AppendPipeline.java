@@ -1,20 +1,22 @@
 package io.interlock.replica.sequencer;
 
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.replica.ReplicaContext;
 import io.interlock.replica.commit.EncodedEntry;
-import io.interlock.transport.EventLoop;
-import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of one term between their decision and their commit. Entries decided in one pass of the event loop form
- * one payload of the replicated log, so the batch size grows with the load and no entry waits for a timer.
+ * one payload of the replicated log, so the batch size grows with the load and no entry waits for a timer. The encoder
+ * thread encodes and appends the payloads in order; everything else belongs to the state thread.
  */
 final class AppendPipeline {
     /** Keeps a backlog in the fair queue instead of here, where a later request could not pass it. */
@@ -22,34 +24,33 @@ final class AppendPipeline {
 
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
 
-    private final EventLoop loop;
-    private final Consumer<byte[]> appender;
-    private final Timer commitDuration;
+    private final ReplicaContext context;
+    private final long term;
     private final ArrayDeque<Batch> appendedBatches = new ArrayDeque<>();
+    private final AtomicLong uncommittedBytes = new AtomicLong();
 
     private Batch openBatch = new Batch();
     private int uncommittedEntryCount;
-    private long uncommittedBytes;
 
     private static final class Batch {
-        final List<EncodedEntry> entries = new ArrayList<>();
+        final List<LogEntry> entries = new ArrayList<>();
         final List<Runnable> commitActions = new ArrayList<>();
-        byte[] payload = {};
         long appendedNs;
+        volatile List<EncodedEntry> encodedEntries = List.of();
+        volatile byte @Nullable [] payload;
     }
 
-    AppendPipeline(EventLoop loop, Consumer<byte[]> appender, Timer commitDuration) {
-        this.loop = loop;
-        this.appender = appender;
-        this.commitDuration = commitDuration;
+    AppendPipeline(ReplicaContext context, long term) {
+        this.context = context;
+        this.term = term;
     }
 
     boolean isFull() {
-        return uncommittedEntryCount >= MAX_UNCOMMITTED_ENTRIES || uncommittedBytes >= MAX_UNCOMMITTED_BYTES;
+        return uncommittedEntryCount >= MAX_UNCOMMITTED_ENTRIES || uncommittedBytes.get() >= MAX_UNCOMMITTED_BYTES;
     }
 
     void addEntry(LogEntry entry) {
-        openBatch.entries.add(EncodedEntry.encodeEntry(entry));
+        openBatch.entries.add(entry);
         uncommittedEntryCount++;
     }
 
@@ -67,11 +68,9 @@ final class AppendPipeline {
         if (!openBatch.entries.isEmpty()) {
             Batch batch = openBatch;
             openBatch = new Batch();
-            batch.payload = EncodedEntry.encodeBatch(batch.entries);
-            batch.appendedNs = loop.getMonotonicTimeNs();
-            uncommittedBytes += batch.payload.length;
+            batch.appendedNs = context.getLoop().getMonotonicTimeNs();
             appendedBatches.add(batch);
-            appender.accept(batch.payload);
+            context.environment().encoderExecutor().execute(() -> encodeAndAppend(batch));
         }
     }
 
@@ -81,16 +80,30 @@ final class AppendPipeline {
         if (batch == null || !Arrays.equals(batch.payload, payload)) {
             throw new IllegalStateException("The log committed a payload that is not the oldest one appended");
         }
-        commitDuration.record(Duration.ofNanos(loop.getMonotonicTimeNs() - batch.appendedNs));
+        context.metrics()
+                .commitDuration()
+                .record(Duration.ofNanos(context.getLoop().getMonotonicTimeNs() - batch.appendedNs));
         uncommittedEntryCount -= batch.entries.size();
-        uncommittedBytes -= payload.length;
-        applier.accept(batch.entries);
+        uncommittedBytes.addAndGet(-payload.length);
+        applier.accept(batch.encodedEntries);
         batch.commitActions.forEach(Runnable::run);
     }
 
     Stream<LogEntry> streamUncommittedEntries() {
-        return Stream.concat(appendedBatches.stream(), Stream.of(openBatch))
-                .flatMap(batch -> batch.entries.stream())
-                .map(EncodedEntry::entry);
+        return Stream.concat(appendedBatches.stream(), Stream.of(openBatch)).flatMap(batch -> batch.entries.stream());
+    }
+
+    private void encodeAndAppend(Batch batch) {
+        try {
+            batch.encodedEntries =
+                    batch.entries.stream().map(EncodedEntry::encodeEntry).toList();
+            byte[] payload = EncodedEntry.encodeBatch(batch.encodedEntries);
+            batch.payload = payload;
+            uncommittedBytes.addAndGet(payload.length);
+            context.environment().log().append(term, payload);
+        } catch (RuntimeException e) {
+            // Later payloads may still commit, but their entries lack a predecessor, so no replica applies them.
+            context.environment().fatalErrorHandler().accept("cannot append entries of term " + term, e);
+        }
     }
 }

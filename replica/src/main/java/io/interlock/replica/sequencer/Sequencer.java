@@ -62,10 +62,7 @@ public final class Sequencer {
     public Sequencer(ReplicaContext context, LogClock clock, long incarnation) {
         this.context = context;
         this.clock = clock;
-        pipeline = new AppendPipeline(
-                context.getLoop(),
-                payload -> context.environment().log().append(clock.term(), payload),
-                context.metrics().commitDuration());
+        pipeline = new AppendPipeline(context, clock.term());
         speculative = new SpeculativeState(context, clock, pipeline);
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
         speculative.startTerm(incarnation);

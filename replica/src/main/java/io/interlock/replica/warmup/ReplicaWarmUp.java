@@ -164,6 +164,7 @@ public final class ReplicaWarmUp {
                     ReplicaSettings.of(id, NAME),
                     new ReplicaEnvironment(
                             loop,
+                            Runnable::run,
                             loop,
                             loop,
                             new LoopbackGateway(loop, model),

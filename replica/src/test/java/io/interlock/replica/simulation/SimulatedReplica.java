@@ -118,6 +118,7 @@ public final class SimulatedReplica {
                 new ReplicationEnvironment(process, process, diskExecutor, diskExecutor, network, logStorage, random));
         environment = new ReplicaEnvironment(
                 process,
+                process,
                 diskExecutor,
                 diskExecutor,
                 network,

@@ -122,6 +122,7 @@ public final class ReplicaProcess implements AutoCloseable {
         History history = addResource(ReplicaStores.openHistory(dataDirectory, configuration.getHistoryRetention()));
         Executor logExecutor = createExecutor("log-writer", 1);
         Executor snapshotExecutor = createExecutor("log-snapshot", 2);
+        Executor encoderExecutor = createExecutor("log-encoder", 1);
         Executor backgroundExecutor = createExecutor("background", BACKGROUND_THREAD_COUNT);
         Executor queryExecutor = createExecutor("query", QUERY_THREAD_COUNT);
         EventLoop consensusLoop = addResource(new NettyEventLoop("consensus"));
@@ -145,6 +146,7 @@ public final class ReplicaProcess implements AutoCloseable {
                         new TimeoutException("it ran no task for " + StateLoopWatchdog.MAX_STALL_SECONDS + " s")));
         return new ReplicaEnvironment(
                 stateLoop,
+                encoderExecutor,
                 backgroundExecutor,
                 queryExecutor,
                 network,
