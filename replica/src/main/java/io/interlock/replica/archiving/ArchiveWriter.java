@@ -94,8 +94,8 @@ public final class ArchiveWriter implements RecordLookup {
     }
 
     @Override
-    public @Nullable Receipt findReceipt(String user, String requestId) {
-        return archive.findReceipt(user, requestId);
+    public @Nullable Receipt findReceipt(ReceiptKey key) {
+        return archive.findReceipt(key.user(), key.requestId());
     }
 
     @Override

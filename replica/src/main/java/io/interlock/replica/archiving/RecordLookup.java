@@ -7,5 +7,5 @@ import org.jspecify.annotations.Nullable;
 /** Finds past decisions, ended permits and idempotency keys. */
 public interface RecordLookup extends ArchiveLookup {
     @Nullable
-    Receipt findReceipt(String user, String requestId);
+    Receipt findReceipt(ReceiptKey key);
 }

@@ -6,28 +6,24 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.state.Effects;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the records that the underlying lookup does not have yet. A record is removed only after the underlying lookup
- * has it, and on the thread that reads, so no lookup can miss it in both.
+ * has it, so no lookup can miss it in both. One thread adds and removes records; any thread may look them up.
  */
 public final class RecordOverlay implements RecordLookup {
     private final RecordLookup underlying;
     private final ArrayDeque<Indexed> insertionOrder = new ArrayDeque<>();
-    private final Map<Key, Object> valueByKey = new HashMap<>();
+    private final Map<Record, Object> valueByKey = new ConcurrentHashMap<>();
 
-    private sealed interface Key {}
+    private record DecisionKey(String decisionId) {}
 
-    private record ReceiptKey(String user, String requestId) implements Key {}
+    private record PermitKey(String permitId) {}
 
-    private record DecisionKey(String decisionId) implements Key {}
-
-    private record PermitKey(String permitId) implements Key {}
-
-    private record Indexed(long networkVersion, Key key) {}
+    private record Indexed(long networkVersion, Record key) {}
 
     public RecordOverlay(RecordLookup underlying) {
         this.underlying = underlying;
@@ -35,10 +31,9 @@ public final class RecordOverlay implements RecordLookup {
 
     public void addRecords(long networkVersion, Effects effects) {
         Receipt receipt = effects.receipt();
-        String requestId =
-                receipt == null ? null : receipt.submission().request().requestId();
-        if (receipt != null && requestId != null) {
-            addRecord(networkVersion, new ReceiptKey(receipt.submission().user(), requestId), receipt);
+        ReceiptKey key = receipt == null ? null : ReceiptKey.of(receipt.submission());
+        if (receipt != null && key != null) {
+            addRecord(networkVersion, key, receipt);
         }
         for (Event event : effects.events()) {
             if (event.resource() instanceof Decision decision) {
@@ -58,10 +53,8 @@ public final class RecordOverlay implements RecordLookup {
     }
 
     @Override
-    public @Nullable Receipt findReceipt(String user, String requestId) {
-        return valueByKey.get(new ReceiptKey(user, requestId)) instanceof Receipt receipt
-                ? receipt
-                : underlying.findReceipt(user, requestId);
+    public @Nullable Receipt findReceipt(ReceiptKey key) {
+        return valueByKey.get(key) instanceof Receipt receipt ? receipt : underlying.findReceipt(key);
     }
 
     @Override
@@ -78,7 +71,7 @@ public final class RecordOverlay implements RecordLookup {
                 : underlying.findEndedPermit(permitId);
     }
 
-    private void addRecord(long networkVersion, Key key, Object value) {
+    private void addRecord(long networkVersion, Record key, Object value) {
         valueByKey.put(key, value);
         insertionOrder.add(new Indexed(networkVersion, key));
     }

@@ -46,6 +46,7 @@ public final class Sequencer {
     private final AppendPipeline pipeline;
     private final SpeculativeState speculative;
     private final FairQueue<QueuedRequest> queue;
+    private final ReceiptPrefetcher receipts;
 
     private boolean isPassScheduled;
     private boolean areRequestsSuspended;
@@ -65,6 +66,8 @@ public final class Sequencer {
         pipeline = new AppendPipeline(context, clock.term());
         speculative = new SpeculativeState(context, clock, pipeline);
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
+        receipts = new ReceiptPrefetcher(
+                speculative.getRecords()::findReceipt, context.environment().backgroundExecutor());
         speculative.startTerm(incarnation);
         pipeline.appendOpenBatch();
     }
@@ -89,7 +92,9 @@ public final class Sequencer {
                 submission.user(),
                 isUrgent,
                 new QueuedRequest(submission, isUrgent, speculative.readLogTimeMs(), deadlineLogTimeMs, callback));
+        receipts.addRequest(submission);
         if (evicted != null) {
+            receipts.discardRequest(evicted.submission());
             shedRequest(evicted, "The leader's request queue is full");
         }
         schedulePass();
@@ -142,6 +147,7 @@ public final class Sequencer {
             return;
         }
         long startNs = context.getLoop().getMonotonicTimeNs();
+        receipts.startLookups();
         for (int count = 0;
                 count < MAX_REQUESTS_PER_PASS
                         && canDecideRequest()
@@ -172,10 +178,7 @@ public final class Sequencer {
     }
 
     private void handleRequest(QueuedRequest request) {
-        Submission submission = request.submission();
-        String requestId = submission.request().requestId();
-        Receipt original =
-                requestId == null ? null : speculative.getRecords().findReceipt(submission.user(), requestId);
+        Receipt original = receipts.takeReceipt(request.submission());
         if (original != null) {
             replayReceipt(request, original);
         } else if (speculative.readLogTimeMs() > request.deadlineLogTimeMs()) {
