@@ -18,6 +18,7 @@ import io.interlock.replica.monitoring.StatusTracker;
 import io.interlock.replica.peer.PeerMessage;
 import io.interlock.replica.peer.PeerMessage.OperationRequest;
 import io.interlock.replica.peer.PeerMessage.OperationResponse;
+import io.interlock.replica.routing.OperationReceiver;
 import io.interlock.replica.routing.OperationRouter;
 import io.interlock.replica.sequencer.OperationExecutor;
 import io.interlock.replica.sequencer.Sequencer;
@@ -27,6 +28,7 @@ import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +56,7 @@ public final class Replica implements LogListener {
     private final ReplicaService service;
     private final List<Cancellable> tasks = new ArrayList<>();
 
+    private OperationReceiver receiver = new OperationReceiver(0);
     private @Nullable Sequencer sequencer;
     private boolean isLeadershipPublished;
 
@@ -135,6 +138,7 @@ public final class Replica implements LogListener {
         if (leaderId != null) {
             context.metrics().leaderChanges().increment();
         }
+        receiver = new OperationReceiver(term);
         clockSynchronizer.changeLeader(replicaId.equals(leaderId) ? null : leaderId);
         router.changeLeader(term, leaderId);
     }
@@ -151,7 +155,14 @@ public final class Replica implements LogListener {
         if (clock.hasJumped()) {
             context.metrics().logTimeJumps().increment();
         }
-        sequencer = new Sequencer(context, clock, incarnation);
+        Sequencer leader = new Sequencer(context, clock, incarnation);
+        sequencer = leader;
+        receiver.startExecuting(
+                clock.hasJumped() ? OptionalLong.empty() : OptionalLong.of(state.getTerm()),
+                (senderId, request) -> executor.executeOperation(
+                        leader,
+                        request,
+                        result -> sendMessage(senderId, new OperationResponse(request.callId(), result))));
         LOGGER.info(
                 "Leading term {} from network version {}; log time {}",
                 term,
@@ -216,6 +227,7 @@ public final class Replica implements LogListener {
         if (sequencer != null) {
             sequencer.close();
             sequencer = null;
+            receiver = new OperationReceiver(0);
             isLeadershipPublished = false;
             gateways.stopLeading();
         }
@@ -247,14 +259,8 @@ public final class Replica implements LogListener {
 
     private void handleMessage(String senderId, PeerMessage message) {
         switch (message) {
-            case OperationRequest request -> {
-                if (sequencer != null && sequencer.getClock().term() == request.term()) {
-                    executor.executeOperation(
-                            sequencer,
-                            request,
-                            result -> sendMessage(senderId, new OperationResponse(request.callId(), result)));
-                }
-            }
+            case OperationRequest request -> receiver.handleRequest(senderId, request);
+            case PeerMessage.EarlyRequest early -> receiver.handleEarlyRequest(senderId, early);
             case OperationResponse response -> router.handleResponse(response);
             case PeerMessage.ClockRequest request -> clockSynchronizer.handleRequest(senderId, request);
             case PeerMessage.ClockResponse response -> {

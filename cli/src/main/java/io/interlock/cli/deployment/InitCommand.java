@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code interlock init}. */
@@ -46,9 +47,8 @@ public final class InitCommand implements Subcommand {
             description = "Receives one subdirectory for each process.")
     Path outputDirectory;
 
-    @Option(names = "--rules", paramLabel = "FILE", description = "Initial rule modes.")
-    @Nullable
-    Path rulesFile;
+    @Mixin
+    DeploymentMixin deploymentOptions = new DeploymentMixin();
 
     @Option(
             names = "--replicas",
@@ -75,25 +75,12 @@ public final class InitCommand implements Subcommand {
     List<String> administrators = new ArrayList<>();
 
     @Option(
-            names = "--leader-timeout-ms",
-            paramLabel = "MS",
-            description = "How long followers wait for a silent leader.")
-    @Nullable
-    Integer leaderTimeoutMs;
-
-    @Option(
             names = "--simulator",
             paramLabel = "HOST[:PORT]",
             description = "For a trial: configure a simulated field, its users and cluster.json. Default port: "
                     + SIMULATOR_PORT + ".")
     @Nullable
     String simulator;
-
-    @Option(
-            names = "--stations-per-process",
-            paramLabel = "N",
-            description = "With --simulator. Default: ${DEFAULT-VALUE}.")
-    int stationsPerProcess = SimulatedField.Settings.DEFAULT_STATIONS_PER_PROCESS;
 
     @Override
     public Integer call() {
@@ -111,13 +98,17 @@ public final class InitCommand implements Subcommand {
                 parseHosts("g", gateways, GATEWAY_PORT),
                 simulator == null ? null : parseHost("simulator", simulator, SIMULATOR_PORT),
                 true,
-                leaderTimeoutMs);
-        var fieldSettings = new SimulatedField.Settings(0, stationsPerProcess, false, List.of(), false);
+                deploymentOptions.leaderTimeoutMs);
+        var fieldSettings =
+                new SimulatedField.Settings(0, deploymentOptions.stationsPerProcess, false, List.of(), false);
         ModelDefinition model = ModelFiles.read(modelFile);
         DeploymentDirectory directory = new DeploymentDirectory(outputDirectory);
         new ClusterInitializer(directory, deployment, model)
                 .initializeCluster(
-                        rulesFile == null ? RuleModes.DEFAULTS : Json.read(rulesFile, RuleModes.class), users);
+                        deploymentOptions.rulesFile == null
+                                ? RuleModes.DEFAULTS
+                                : Json.read(deploymentOptions.rulesFile, RuleModes.class),
+                        users);
 
         System.out.println("Copy each subdirectory of " + outputDirectory + " to its host, and run there:");
         deployment.replicas().forEach(host -> printStartCommand(host, "replica", directory.getReplicaFile(host)));

@@ -2,16 +2,15 @@ package io.interlock.cli.deployment;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.deployment.LocalClusterOptions;
-import io.interlock.deployment.SimulatedField;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that starts a local cluster. */
 public final class LocalClusterMixin {
-    @Option(names = "--rules", paramLabel = "FILE", description = "Initial rule modes.")
-    @Nullable
-    Path rulesFile;
+    @Mixin
+    DeploymentMixin deploymentOptions = new DeploymentMixin();
 
     @Option(names = "--replicas", paramLabel = "N", description = "3 or 5. Default: 3.")
     @Nullable
@@ -20,16 +19,6 @@ public final class LocalClusterMixin {
     @Option(names = "--gateways", paramLabel = "N", description = "Default: 2.")
     @Nullable
     Integer gatewayCount;
-
-    @Option(
-            names = "--leader-timeout-ms",
-            paramLabel = "MS",
-            description = "How long followers wait for a silent leader.")
-    @Nullable
-    Integer leaderTimeoutMs;
-
-    @Option(names = "--stations-per-process", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-    int stationsPerProcess = SimulatedField.Settings.DEFAULT_STATIONS_PER_PROCESS;
 
     @Option(
             names = "--iec104-stations",
@@ -46,11 +35,11 @@ public final class LocalClusterMixin {
                     "--iec104-stations is \"" + iec104Stations + "\", expected a count or \"all\"");
         }
         return LocalClusterOptions.of(modelFile, directory)
-                .withRules(rulesFile)
+                .withRules(deploymentOptions.rulesFile)
                 .withReplicas(replicaCount)
                 .withGateways(gatewayCount)
-                .withLeaderTimeoutMs(leaderTimeoutMs)
-                .withStationsPerProcess(stationsPerProcess)
+                .withLeaderTimeoutMs(deploymentOptions.leaderTimeoutMs)
+                .withStationsPerProcess(deploymentOptions.stationsPerProcess)
                 .withIec104Stations(
                         iec104Stations.equalsIgnoreCase("all") ? Integer.MAX_VALUE : Integer.parseInt(iec104Stations))
                 .withHttps(isHttps);

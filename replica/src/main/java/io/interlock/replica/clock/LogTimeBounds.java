@@ -49,6 +49,11 @@ public final class LogTimeBounds {
         return sample == null ? OptionalLong.empty() : OptionalLong.of(sample.getUpperBoundMs(nowNs));
     }
 
+    /** Returns the highest term that has a sample, or 0. */
+    public long getLatestTerm() {
+        return sampleByTerm.isEmpty() ? 0 : sampleByTerm.lastKey();
+    }
+
     /**
      * Returns the clock for leading {@code term}. Only a bound of {@code lastLoggedTerm} counts, because the leader of
      * that term may have jumped past every bound of an earlier term.

@@ -2,6 +2,7 @@ package io.interlock.replica.peer;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
 
 /** Work that only the leader can do. */
@@ -21,6 +22,13 @@ public sealed interface LeaderOperation {
             case RemoveMember remove -> false;
             case TransferLeadership transfer -> true;
         };
+    }
+
+    /** Excludes a model proposal, which is too large to send twice. */
+    default boolean canRunDuringTakeover() {
+        return this instanceof Decide decide
+                && isIdempotent()
+                && !(decide.submission().request() instanceof Request.ProposeModel);
     }
 
     /** Decides and logs a request. */

@@ -8,6 +8,7 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = PeerMessage.OperationRequest.class, name = "operationRequest"),
+    @JsonSubTypes.Type(value = PeerMessage.EarlyRequest.class, name = "earlyRequest"),
     @JsonSubTypes.Type(value = PeerMessage.OperationResponse.class, name = "operationResponse"),
     @JsonSubTypes.Type(value = PeerMessage.ClockRequest.class, name = "clockRequest"),
     @JsonSubTypes.Type(value = PeerMessage.ClockResponse.class, name = "clockResponse"),
@@ -23,6 +24,14 @@ public sealed interface PeerMessage {
      */
     record OperationRequest(long callId, long term, long deadlineLogTimeMs, LeaderOperation operation)
             implements PeerMessage {}
+
+    /**
+     * Offers {@code request} to a new leader whose log time the sender does not know yet. The receiver may drop it,
+     * because the sender repeats an unanswered call as an {@link OperationRequest} once it knows that time.
+     *
+     * @param clockTerm the earlier term to whose log time the deadline of {@code request} refers
+     */
+    record EarlyRequest(OperationRequest request, long clockTerm) implements PeerMessage {}
 
     /** Answers an {@link OperationRequest}. */
     record OperationResponse(long callId, OperationResult result) implements PeerMessage {}

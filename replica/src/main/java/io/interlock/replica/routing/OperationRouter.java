@@ -7,6 +7,7 @@ import io.interlock.replica.clock.LogTimeBounds;
 import io.interlock.replica.peer.LeaderOperation;
 import io.interlock.replica.peer.OperationResult;
 import io.interlock.replica.peer.PeerChannel;
+import io.interlock.replica.peer.PeerMessage.EarlyRequest;
 import io.interlock.replica.peer.PeerMessage.OperationRequest;
 import io.interlock.replica.peer.PeerMessage.OperationResponse;
 import io.interlock.transport.EventLoop;
@@ -40,6 +41,8 @@ public final class OperationRouter {
         final long deadlineNs;
         final Consumer<OperationResult> callback;
         long sentInTerm = NOT_SENT;
+        long offeredInTerm = NOT_SENT;
+        /** The number of terms in which the call was offered or sent. */
         int sendCount;
 
         Call(long id, LeaderOperation operation, long deadlineNs, Consumer<OperationResult> callback) {
@@ -106,16 +109,35 @@ public final class OperationRouter {
         }
         long nowNs = loop.getMonotonicTimeNs();
         OptionalLong logTimeMs = bounds.getUpperBoundMs(term, nowNs);
-        if (leaderId == null || logTimeMs.isEmpty()) {
+        if (leaderId == null) {
             hasUnsentCalls = true;
+        } else if (logTimeMs.isEmpty()) {
+            hasUnsentCalls = true;
+            offerCall(call, leaderId, nowNs);
         } else if (call.sendCount > 0 && !call.operation.isIdempotent()) {
             failCall(call, "The leader changed, and the request has no requestId with which to repeat it");
         } else {
             call.sentInTerm = term;
-            call.sendCount++;
-            long deadlineLogTimeMs = logTimeMs.getAsLong() + NANOSECONDS.toMillis(call.deadlineNs - nowNs);
-            peers.sendMessage(leaderId, new OperationRequest(call.id, term, deadlineLogTimeMs, call.operation));
+            call.sendCount += call.offeredInTerm == term ? 0 : 1;
+            peers.sendMessage(leaderId, createRequest(call, logTimeMs.getAsLong(), nowNs));
         }
+    }
+
+    /** Saves the two round trips until a new leader has published its log time. */
+    private void offerCall(Call call, String receiverId, long nowNs) {
+        long clockTerm = bounds.getLatestTerm();
+        OptionalLong logTimeMs = bounds.getUpperBoundMs(clockTerm, nowNs);
+        if (call.offeredInTerm != term && logTimeMs.isPresent() && call.operation.canRunDuringTakeover()) {
+            call.offeredInTerm = term;
+            call.sendCount++;
+            peers.sendMessage(
+                    receiverId, new EarlyRequest(createRequest(call, logTimeMs.getAsLong(), nowNs), clockTerm));
+        }
+    }
+
+    private OperationRequest createRequest(Call call, long logTimeMs, long nowNs) {
+        return new OperationRequest(
+                call.id, term, logTimeMs + NANOSECONDS.toMillis(call.deadlineNs - nowNs), call.operation);
     }
 
     private void failCall(Call call, String cause) {

@@ -21,6 +21,7 @@ final class FollowerStream {
     private static final int MAX_REQUEST_BYTES = 256 << 10;
     private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
     private static final int MAX_IN_FLIGHT_REQUESTS = 256;
+    private static final int MAX_REPEATED_ENTRIES = 512;
 
     private record InFlightRequest(long lastIndex, int byteCount) {}
 
@@ -43,8 +44,17 @@ final class FollowerStream {
         this.peer = peer;
         this.raft = raft;
         this.log = raft.getLog();
-        // Assuming that the follower lacks only the last entry saves a new leader one round trip.
-        this.sentIndex = Math.max(log.getBaseIndex(), log.getLastIndex() - 1);
+        this.sentIndex = Math.max(log.getBaseIndex(), estimateMatchIndex());
+    }
+
+    /**
+     * A wrong estimate costs two round trips. The logs match up to the follower's commit index, so the stream starts
+     * there, unless that would repeat many entries, as it would for a follower that has just restarted.
+     */
+    private long estimateMatchIndex() {
+        long previousIndex = log.getLastIndex() - 1;
+        long commitIndex = Math.min(previousIndex, peer.getState().commitIndex());
+        return previousIndex - commitIndex <= MAX_REPEATED_ENTRIES ? commitIndex : previousIndex;
     }
 
     Peer getPeer() {

@@ -20,6 +20,22 @@ public sealed interface PeerMessage {
     /** Raft's AppendEntries. {@code readRound} identifies the read barriers that a response confirms. */
     record Append(int term, long previousIndex, int previousTerm, long commitIndex, long readRound, List<Entry> entries)
             implements PeerMessage {
+        /** Returns the equivalent request that continues from {@code index}, or from as close to it as possible. */
+        public Append withoutEntriesUpTo(long index) {
+            int skippedCount = Math.clamp(index - previousIndex, 0, entries.size());
+            if (skippedCount == 0) {
+                return this;
+            }
+            Entry previous = entries.get(skippedCount - 1);
+            return new Append(
+                    term,
+                    previous.index(),
+                    previous.term(),
+                    commitIndex,
+                    readRound,
+                    entries.subList(skippedCount, entries.size()));
+        }
+
         public Append withoutEntries() {
             return new Append(term, previousIndex, previousTerm, commitIndex, readRound, List.of());
         }

@@ -140,7 +140,9 @@ public final class RaftCore {
 
     /** Returns the response to {@code append}, which must not be sent before the log is durable. */
     public PeerMessage handleAppend(MemberId sender, Append append) {
-        RaftMessage response = runtime.exchangeMessage(node, RaftModels.toRaftMessage(sender, append));
+        // MicroRaft ignores all entries of a request that starts below its commit index.
+        RaftMessage response = runtime.exchangeMessage(
+                node, RaftModels.toRaftMessage(sender, append.withoutEntriesUpTo(getCommitIndex())));
         if (response instanceof AppendEntriesSuccessResponse success) {
             return new AppendAccepted(success.getTerm(), success.getLastLogIndex(), append.readRound());
         }

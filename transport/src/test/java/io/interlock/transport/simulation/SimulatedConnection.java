@@ -88,7 +88,7 @@ final class SimulatedConnection implements Connection {
     }
 
     private void enqueueSegment(byte[] payload) {
-        long latencyNs = world.drawLatencyNs();
+        long latencyNs = world.drawLatencyNs() + world.getRouteDelayNs(peer.process, process);
         incoming.add(new Segment(world.getTimeNs() + latencyNs, payload));
         world.schedule(latencyNs, () -> process.runTask(this::deliverSegments));
     }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongBiFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -38,6 +39,7 @@ public final class SimulatedWorld {
     private long eventCount;
     private long minLatencyNs = 50_000;
     private long maxLatencyNs = 500_000;
+    private ToLongBiFunction<String, String> routeDelayNs = (fromHost, toHost) -> 0;
 
     public SimulatedWorld(long seed) {
         random = new SplittableRandom(seed);
@@ -67,6 +69,11 @@ public final class SimulatedWorld {
     public void setLatency(long minNs, long maxNs) {
         minLatencyNs = minNs;
         maxLatencyNs = maxNs;
+    }
+
+    /** Sets a further one-way delay of frames, as a function of the sending and the receiving host. */
+    public void setRouteDelay(ToLongBiFunction<String, String> delayNs) {
+        routeDelayNs = delayNs;
     }
 
     /** Holds everything sent in one direction, as TCP does, until {@link #heal}. Connection attempts time out. */
@@ -135,6 +142,10 @@ public final class SimulatedWorld {
 
     long drawLatencyNs() {
         return random.nextLong(minLatencyNs, maxLatencyNs + 1);
+    }
+
+    long getRouteDelayNs(SimulatedProcess sender, SimulatedProcess receiver) {
+        return routeDelayNs.applyAsLong(sender.getHost(), receiver.getHost());
     }
 
     boolean isBlocked(SimulatedProcess sender, SimulatedProcess receiver) {
