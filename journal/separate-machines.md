@@ -6,7 +6,7 @@ heals, and a round trip costs nothing. None of the other tests could therefore f
 All hosts were AMD EPYC virtual machines with JDK 25. Their network was a user-space tunnel that ran on their own cores
 and carried at most about 80,000 packets a second from one host, and the hypervisor took up to a core from a busy host.
 Tails are therefore pessimistic. Each figure is from one run unless stated otherwise. Current results are in
-[performance](../docs/performance.md#separate-machines).
+[scale](../docs/scale.md).
 
 ## Retransmission backoff
 
