@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -253,7 +254,9 @@ public final class Replica implements LogListener {
         if (receiverId.equals(replicaId)) {
             handleMessage(replicaId, message);
         } else {
-            environment.log().sendMessage(receiverId, BinaryCodec.encode(message));
+            // A response costs nearly as much to encode as to decide, and needs no order among the other messages.
+            Executor encoder = message instanceof OperationResponse ? environment.encoderExecutor() : Runnable::run;
+            encoder.execute(() -> environment.log().sendMessage(receiverId, BinaryCodec.encode(message)));
         }
     }
 

@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  * The threads and devices of one replica, real or simulated.
  *
  * @param stateLoop owns the state; it must be the application loop of {@code log}
- * @param encoderExecutor encodes and appends the leader's entries; it must run its tasks in order, one at a time
+ * @param encoderExecutor encodes the leader's entries and responses; it must run its tasks in order, one at a time
  * @param backgroundExecutor archives, encodes snapshots and compiles models
  * @param queryExecutor runs the users' heavy queries
  * @param wallClock labels decisions; no rule reads it

@@ -32,6 +32,7 @@ public interface ReplicatedLog {
     /**
      * Sends {@code payload} to {@link LogListener#onMessage} of another replica, at most once. It is lost if the
      * replica is unreachable. Messages up to 64 KiB keep their order; larger ones use a separate connection.
+     * Thread-safe.
      */
     void sendMessage(String replicaId, byte[] payload);
 

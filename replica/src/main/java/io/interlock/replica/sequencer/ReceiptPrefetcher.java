@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Looks up the idempotency keys of queued requests on another thread. The state thread never waits for a result: if
  * there is none yet, it does the lookup itself, so a request on an idle leader needs no thread hand-off.
  *
- * <p>A key that was absent stays absent until this leader decides a request with that key. Every decision follows a
- * call of {@link #takeReceipt}, which discards the prefetched result, so a duplicate never sees an outdated one.
+ * <p>A result changes only when this leader decides a request with that key. Every decision follows a call of
+ * {@link #takeReceipt}, which discards the prefetched result, so a duplicate never sees an outdated one.
  */
 final class ReceiptPrefetcher {
     /** The state thread reaches the end of a shorter queue before another thread has woken up. */
@@ -32,7 +32,8 @@ final class ReceiptPrefetcher {
 
     private static final class Prefetch {
         final ReceiptKey key;
-        volatile boolean isAbsent;
+        volatile @Nullable Receipt receipt;
+        volatile boolean isDone;
         volatile boolean isDiscarded;
 
         Prefetch(ReceiptKey key) {
@@ -73,7 +74,10 @@ final class ReceiptPrefetcher {
     Receipt takeReceipt(Submission submission) {
         ReceiptKey key = ReceiptKey.of(submission);
         Prefetch prefetch = removePrefetch(key);
-        return key == null || (prefetch != null && prefetch.isAbsent) ? null : receiptLookup.apply(key);
+        if (prefetch != null && prefetch.isDone) {
+            return prefetch.receipt;
+        }
+        return key == null ? null : receiptLookup.apply(key);
     }
 
     void discardRequest(Submission submission) {
@@ -89,6 +93,9 @@ final class ReceiptPrefetcher {
     }
 
     private void runLookup(Prefetch prefetch) {
-        prefetch.isAbsent = !prefetch.isDiscarded && receiptLookup.apply(prefetch.key) == null;
+        if (!prefetch.isDiscarded) {
+            prefetch.receipt = receiptLookup.apply(prefetch.key);
+            prefetch.isDone = true;
+        }
     }
 }
