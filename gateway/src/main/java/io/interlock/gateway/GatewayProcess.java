@@ -17,10 +17,14 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Runs a {@link Gateway} on real threads and sockets. */
 public final class GatewayProcess implements AutoCloseable {
+    /** journal/gateway-transport.md compares the intervals. */
+    private static final long STATION_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
     private final List<Cancellable> resources = new ArrayList<>();
 
     private GatewayProcess() {}
@@ -41,11 +45,11 @@ public final class GatewayProcess implements AutoCloseable {
                 TlsFiles.locate(configuration.tlsDirectory(), new Identity(Identity.Role.GATEWAY, configuration.id())));
         List<EventLoop> stationLoops = IntStream.rangeClosed(
                         1, configuration.getTuning().getEventLoopCount())
-                .mapToObj(number -> startLoop("stations-" + number))
+                .mapToObj(number -> startLoop("stations-" + number, STATION_POLL_INTERVAL_NS))
                 .toList();
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Gateway.Environment environment = new Gateway.Environment(
-                startLoop("uplink"),
+                startLoop("uplink", 0),
                 stationLoops,
                 network,
                 NettyNetwork.createPlain(),
@@ -61,8 +65,8 @@ public final class GatewayProcess implements AutoCloseable {
         }
     }
 
-    private EventLoop startLoop(String threadName) {
-        NettyEventLoop loop = new NettyEventLoop(threadName);
+    private EventLoop startLoop(String threadName, long pollIntervalNs) {
+        NettyEventLoop loop = new NettyEventLoop(threadName, pollIntervalNs);
         resources.add(loop::close);
         return loop;
     }

@@ -1,10 +1,8 @@
 package io.interlock.transport;
 
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
-import java.util.concurrent.Future;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoRegistration;
+import io.netty.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -14,25 +12,31 @@ import java.util.function.Supplier;
  * an exception from a task; here it goes to the thread's uncaught exception handler. A closed loop drops new tasks.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
-    /** Netty's default lets queued tasks run for a second before it polls the sockets. */
-    private static final long TASK_QUANTUM_MS = 1;
-
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-    private final io.netty.channel.EventLoop delegate;
+    private final PacedIoLoop delegate;
+    private final SocketBuffers buffers = new SocketBuffers();
 
+    /** Creates a loop that wakes for every event. */
     public NettyEventLoop(String threadName) {
-        delegate = new SingleThreadIoEventLoop(
-                null,
-                new DefaultThreadFactory(threadName, true),
-                NioIoHandler.newFactory(),
-                Integer.MAX_VALUE,
-                RejectedExecutionHandlers.reject(),
-                TASK_QUANTUM_MS);
+        this(threadName, 0);
     }
 
-    io.netty.channel.EventLoop getDelegate() {
-        return delegate;
+    /**
+     * Creates a loop that wakes about once in {@code pollIntervalNs} unless it is saturated, and so delays input, tasks
+     * and timers by up to that time. That saves most wake-ups of a loop with many connections.
+     */
+    public NettyEventLoop(String threadName, long pollIntervalNs) {
+        delegate = new PacedIoLoop(threadName, pollIntervalNs);
+    }
+
+    /** Registers {@code handle} with the selector. On this loop's thread, the result is complete on return. */
+    Future<IoRegistration> registerHandle(IoHandle handle) {
+        return delegate.register(handle);
+    }
+
+    SocketBuffers getBuffers() {
+        return buffers;
     }
 
     @Override
@@ -42,10 +46,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public void execute(Runnable task) {
+        tryExecute(task);
+    }
+
+    /** Queues {@code task}, and returns false if the loop is closed. */
+    boolean tryExecute(Runnable task) {
         try {
             delegate.execute(() -> runTask(task));
+            return true;
         } catch (RejectedExecutionException e) {
             rethrowUnlessClosed(e);
+            return false;
         }
     }
 

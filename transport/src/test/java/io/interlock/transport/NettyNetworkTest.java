@@ -9,13 +9,18 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NettyNetworkTest {
     private static final Identity GATEWAY = new Identity(Identity.Role.GATEWAY, "g1");
@@ -122,6 +127,125 @@ class NettyNetworkTest {
         assertThat(server.takeEvent()).isEqualTo("open " + STATION);
     }
 
+    @Test
+    void pausesAndResumesABulkSenderWithoutLosingFrames() throws Exception {
+        connectStation(FRAMING);
+        loop.execute(() -> server.connection.setReading(false));
+        int frameCount = 0;
+        while (sendIfWritable(createPayload(frameCount))) {
+            frameCount++;
+        }
+        assertThat(server.events).isEmpty();
+        loop.execute(() -> server.connection.setReading(true));
+        for (int index = 0; index < frameCount; index++) {
+            assertThat(server.takeEvent()).isEqualTo("frame " + createPayload(index));
+        }
+        assertThat(client.takeEvent()).isEqualTo("writable");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void deliversAFrameLargerThanAllBuffers(boolean hasTls) throws Exception {
+        Framing framing = Framing.ofLengthPrefix(32 << 20);
+        listener.cancel();
+        listener = (hasTls ? createNetwork(GATEWAY) : NettyNetwork.createPlain())
+                .listen(loop, address, framing, () -> server);
+        (hasTls ? createNetwork(STATION) : NettyNetwork.createPlain()).connect(loop, address, GATEWAY, framing, client);
+        assertThat(client.takeEvent()).startsWith("open");
+        assertThat(server.takeEvent()).startsWith("open");
+        String payload = "0123456789abc".repeat(2_000_000);
+        assertThat(sendIfWritable(payload)).isTrue();
+        assertThat(server.takeEvent().equals("frame " + payload)).isTrue();
+    }
+
+    @Test
+    void reassemblesTlsRecordsFromSmallSegments() throws Exception {
+        try (SegmentingProxy proxy = new SegmentingProxy(address, 1, SegmentingProxy.NO_CORRUPTION)) {
+            address = proxy.getAddress();
+            connectStation(FRAMING);
+            for (int index = 0; index < 5; index++) {
+                assertThat(sendIfWritable(createPayload(index))).isTrue();
+                assertThat(server.takeEvent()).isEqualTo("frame " + createPayload(index));
+            }
+        }
+        assertThat(server.takeEvent()).startsWith("close");
+    }
+
+    @Test
+    void deliversOnlyAnUnalteredPrefixOfACorruptedStream() throws Exception {
+        SplittableRandom random = new SplittableRandom(1);
+        Network network = createNetwork(STATION);
+        List<String> payloads =
+                IntStream.range(0, 100).mapToObj("%100d"::formatted).toList();
+        int truncatedCount = 0;
+        for (int seed = 0; seed < 60; seed++) {
+            // The handshake takes under 4,000 bytes.
+            try (SegmentingProxy proxy = new SegmentingProxy(address, seed, 4_000 + random.nextInt(2_000))) {
+                network.connect(loop, proxy.getAddress(), GATEWAY, FRAMING, client);
+                assertThat(client.takeEvent()).startsWith("open");
+                assertThat(server.takeEvent()).startsWith("open");
+                payloads.forEach(this::sendIfWritable);
+                loop.execute(() -> client.connection.close("done"));
+                int frameCount = 0;
+                for (String event = server.takeEvent(); !event.startsWith("close"); event = server.takeEvent()) {
+                    assertThat(event).isEqualTo("frame " + payloads.get(frameCount++));
+                }
+                truncatedCount += frameCount < payloads.size() ? 1 : 0;
+                assertThat(client.takeEvent()).startsWith("close");
+            }
+        }
+        // A TLS provider may ignore the version bytes of a record.
+        assertThat(truncatedCount).isGreaterThan(50);
+    }
+
+    @Test
+    void rejectsAClientWithoutTls() throws Exception {
+        NettyNetwork.createPlain().connect(loop, address, GATEWAY, FRAMING, client);
+        assertThat(client.takeEvent()).startsWith("open");
+        assertThat(sendIfWritable("plaintext")).isTrue();
+        assertThat(client.takeEvent()).startsWith("close");
+        assertThat(server.events).isEmpty();
+    }
+
+    @Test
+    void rejectsServerCertificateOfAnotherAuthority() throws Exception {
+        var untrustedCredentials = CertificateAuthority.generate().issueCertificate(GATEWAY, List.of());
+        listener.cancel();
+        listener = NettyNetwork.createWithTls(certificates.writeFiles(GATEWAY, untrustedCredentials))
+                .listen(loop, address, FRAMING, () -> server);
+        createNetwork(STATION).connect(loop, address, GATEWAY, FRAMING, client);
+        assertThat(client.takeEvent()).startsWith("close TLS handshake failed: ");
+        assertThat(server.events).isEmpty();
+    }
+
+    @Test
+    void closesTheConnectionsOfAStoppedLoop() throws Exception {
+        try (NettyEventLoop clientLoop = new NettyEventLoop("client")) {
+            createNetwork(STATION).connect(clientLoop, address, GATEWAY, FRAMING, client);
+            assertThat(client.takeEvent()).startsWith("open");
+            assertThat(server.takeEvent()).startsWith("open");
+        }
+        assertThat(client.takeEvent()).isEqualTo("close the event loop is stopping");
+        assertThat(server.takeEvent()).isEqualTo("close closed by the peer");
+    }
+
+    private static String createPayload(int index) {
+        return (index + ",").repeat(index * 997 % 10_000);
+    }
+
+    private boolean sendIfWritable(String payload) {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            boolean isWritable = client.connection.isWritable();
+                            if (isWritable) {
+                                client.connection.send(payload.getBytes(UTF_8));
+                            }
+                            return isWritable;
+                        },
+                        loop)
+                .join();
+    }
+
     private void connectStation(Framing framing) throws Exception {
         createNetwork(STATION).connect(loop, address, GATEWAY, framing, client);
         assertThat(client.takeEvent()).isEqualTo("open " + GATEWAY);
@@ -149,6 +273,11 @@ class NettyNetworkTest {
         @Override
         public void onFrame(byte[] payload) {
             events.add("frame " + new String(payload, UTF_8));
+        }
+
+        @Override
+        public void onWritable() {
+            events.add("writable");
         }
 
         @Override
