@@ -49,8 +49,12 @@ public final class InterlockClient implements AutoCloseable {
         HttpClientOptions options = createHttpOptions(settings);
         vertx = ClientVertx.createInstance();
         context = vertx.getOrCreateContext();
-        HttpClient httpClient =
-                vertx.createHttpClient(options, new PoolOptions().setMaxWaitQueueSize(MAX_PENDING_CALLS));
+        HttpClient httpClient = vertx.httpClientBuilder()
+                .with(options)
+                .with(new PoolOptions().setMaxWaitQueueSize(MAX_PENDING_CALLS))
+                // The requests on a broken connection fail too. Without a handler, Vert.x would also log the error.
+                .withConnectHandler(connection -> connection.exceptionHandler(error -> {}))
+                .build();
         endpoints = urls.stream().map(url -> new Endpoint(httpClient, url)).toList();
         context.runOnContext(ignored -> vertx.setPeriodic(0, PROBE_INTERVAL_MS, id -> checkHealth()));
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 /** One {@code interlock} service in its own JVM. It exits when this JVM terminates. */
 public final class ChildProcess {
     private static final String SUPERVISED_PROPERTY = "interlock.supervised";
+    static final String SUPERVISED_OPTION = "-D" + SUPERVISED_PROPERTY + "=true";
     private static final String MAIN_CLASS = "io.interlock.cli.Main";
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(4);
     private static final int LOG_TAIL_LINE_COUNT = 15;
@@ -26,7 +27,7 @@ public final class ChildProcess {
         this.logFile = logFile;
         List<String> allJvmOptions = new ArrayList<>(jvmOptions);
         allJvmOptions.add("@" + JvmOptions.locate(configurationFile));
-        allJvmOptions.add("-D" + SUPERVISED_PROPERTY + "=true");
+        allJvmOptions.add(SUPERVISED_OPTION);
         builder = createBuilder(allJvmOptions, command, "--config", configurationFile.toString())
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");

@@ -123,7 +123,7 @@ public final class ClusterInitializer {
                 null);
         Path file = directory.getReplicaFile(replica);
         Json.write(file, configuration);
-        JvmOptions.writeForReplica(file, model);
+        JvmOptions.writeForReplica(file, replica, model);
         issuer.writeTlsFiles(file.resolveSibling(TLS_DIRECTORY), List.of(identity), List.of(replica.hostName()));
     }
 
@@ -139,7 +139,7 @@ public final class ClusterInitializer {
                         gateway.getHttpAddress(),
                         null,
                         null));
-        JvmOptions.writeForService(file, model);
+        JvmOptions.writeForService(file, gateway, model);
         issuer.writeTlsFiles(
                 file.resolveSibling(TLS_DIRECTORY),
                 List.of(new Identity(Identity.Role.GATEWAY, gateway.id())),

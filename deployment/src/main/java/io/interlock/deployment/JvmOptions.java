@@ -1,6 +1,7 @@
 package io.interlock.deployment;
 
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.deployment.Deployment.Host;
 import io.interlock.protocol.codec.FileAccess;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -34,9 +35,24 @@ final class JvmOptions {
             -XX:Tier4CompileThreshold=3000
             """;
 
+    /**
+     * The heap keeps its size, because G1 would resize it and touch the new pages within a pause of up to 700 ms.
+     * Marking therefore starts at a fixed occupancy.
+     */
+    private static final String FIXED_HEAP_OPTIONS = """
+            -XX:+AlwaysPreTouch
+            -XX:MinHeapFreeRatio=0
+            -XX:MaxHeapFreeRatio=100
+            -XX:-G1UseAdaptiveIHOP
+            -XX:InitiatingHeapOccupancyPercent=55
+            """;
+
     /** Returns the optimizing compiler's temporary memory to the operating system. */
     private static final String TRIM_OPTION =
             Runtime.version().feature() < 22 ? "" : "-XX:TrimNativeHeapInterval=15000\n";
+
+    /** Two for each process of a cluster on one machine. */
+    private static final int MIN_CORES_FOR_DEFAULT_COMPILER_THREADS = 12;
 
     private static final int MAX_YOUNG_GENERATION_MB = 256;
     private static final int MAX_SMALL_PROCESS_STATIONS = 10;
@@ -48,22 +64,27 @@ final class JvmOptions {
                 configurationFile.getFileName().toString().replace(".json", ".jvm"));
     }
 
-    static void writeForReplica(Path configurationFile, ModelDefinition model) {
+    static void writeForReplica(Path configurationFile, Host host, ModelDefinition model) {
         int heapMb = computeTargetHeapMb(model);
         writeOptions(
                 configurationFile,
                 COLLECTOR_OPTIONS
                         + EARLY_COMPILATION_OPTIONS
+                        + selectCompilerOptions(host)
                         + TRIM_OPTION
                         + formatHeapOptions(heapMb / 3, heapMb)
-                        + "-Xms%dm\n-XX:+AlwaysPreTouch\n".formatted(heapMb));
+                        + FIXED_HEAP_OPTIONS
+                        + "-Xms%dm\n".formatted(heapMb));
     }
 
-    static void writeForService(Path configurationFile, ModelDefinition model) {
+    static void writeForService(Path configurationFile, Host host, ModelDefinition model) {
         int heapMb = computeTargetHeapMb(model);
         writeOptions(
                 configurationFile,
-                COLLECTOR_OPTIONS + formatHeapOptions(heapMb / 6, heapMb) + "-Xms%dm\n".formatted(heapMb / 2));
+                COLLECTOR_OPTIONS
+                        + selectCompilerOptions(host)
+                        + formatHeapOptions(heapMb / 6, heapMb)
+                        + "-Xms%dm\n".formatted(heapMb / 2));
     }
 
     static void writeForStations(Path configurationFile, int stationCount) {
@@ -72,6 +93,13 @@ final class JvmOptions {
                 stationCount <= MAX_SMALL_PROCESS_STATIONS
                         ? "-Xms8m\n-Xmx64m\n-XX:+UseSerialGC\n-XX:TieredStopAtLevel=1\n-XX:ActiveProcessorCount=1\n"
                         : COLLECTOR_OPTIONS + "-Xmn128m\n-Xms384m\n-Xmx2g\n");
+    }
+
+    /** Each JVM sizes its compiler for the whole machine, so a cluster on one small machine would starve its own threads. */
+    private static String selectCompilerOptions(Host host) {
+        return host.isLoopback() && Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_DEFAULT_COMPILER_THREADS
+                ? "-XX:CICompilerCount=2\n"
+                : "";
     }
 
     private static int computeTargetHeapMb(ModelDefinition model) {

@@ -1,35 +1,28 @@
 package io.interlock.deployment;
 
-import io.interlock.client.ClientSettings;
 import io.interlock.client.ClusterFile;
-import io.interlock.client.InterlockClient;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
-import io.interlock.replica.warmup.ReplicaWarmUp;
+import io.interlock.server.warmup.ProcessWarmUp;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** Replicas, gateways and simulated stations as child processes on loopback ports. No child is restarted. */
 public final class LocalCluster implements AutoCloseable {
-    private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
     /** The optimizing compiler takes 10 s of CPU time in each process: too much for few cores, useless for a tiny grid. */
     private static final int MIN_CORES_FOR_OPTIMIZATION = 5;
 
     private static final int MIN_SWITCHES_FOR_OPTIMIZATION = 2_000;
     private static final List<String> FAST_START_OPTIONS =
-            List.of("-XX:TieredStopAtLevel=1", "-D" + ReplicaWarmUp.DURATION_PROPERTY + "=0");
+            List.of("-XX:TieredStopAtLevel=1", "-D" + ProcessWarmUp.DURATION_PROPERTY + "=0");
 
     private final LocalClusterOptions options;
     private final DeploymentDirectory directory;
@@ -104,35 +97,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until replica {@code replicaId} is ready and sees all stations fresh. Fails if a process exits meanwhile. */
     public void waitUntilReady(String replicaId) {
-        ClusterFile clusterFile = getClusterFile();
-        List<String> urls = clusterFile.replicas().stream()
-                .filter(replica -> replica.id().equals(replicaId))
-                .map(ClusterFile.Replica::url)
-                .toList();
-        long startNs = System.nanoTime();
-        try (InterlockClient client = InterlockClient.connect(
-                ClientSettings.of(urls, ClientSettings.of(clusterFile).caCertificate())
-                        .withTimeoutMs(1_000))) {
-            while (true) {
-                String problem = client.openSession(clusterFile.getToken("supervisor1"))
-                        .getStatus()
-                        .thenApply(status -> status.ready() && status.freshStationCount() == status.stationCount()
-                                ? ""
-                                : "%d of %d stations are fresh. %s"
-                                        .formatted(status.freshStationCount(), status.stationCount(), status.detail()))
-                        .exceptionally(Throwable::toString)
-                        .join();
-                if (problem.isEmpty()) {
-                    return;
-                }
-                processes.forEach(LocalCluster::checkAlive);
-                if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
-                    throw new InvalidInputException(
-                            "%s is not ready after %d s: %s".formatted(replicaId, START_TIMEOUT.toSeconds(), problem));
-                }
-                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-            }
-        }
+        ReplicaReadiness.waitUntilReady(getClusterFile(), replicaId, () -> processes.forEach(LocalCluster::checkAlive));
     }
 
     private static void checkAlive(String name, ChildProcess process) {

@@ -84,7 +84,7 @@ final class LocalDeployment {
         }
     }
 
-    private static Deployment createDeployment(LocalClusterOptions options, PortAllocator ports) {
+    static Deployment createDeployment(LocalClusterOptions options, PortAllocator ports) {
         Integer leaderTimeoutMs = options.leaderTimeoutMs;
         if (leaderTimeoutMs == null && Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_DEFAULT_TIMEOUT) {
             leaderTimeoutMs = SMALL_MACHINE_LEADER_TIMEOUT_MS;

@@ -39,13 +39,14 @@ public final class FailoverBenchmark implements Callable<Integer> {
     /** Exceeds the maximum age of a reading. */
     private static final Duration FAULT_DURATION = Duration.ofMillis(2_500);
 
-    /** Each fault but the last hits the leader. Clients still reach a leader that is cut off. */
+    /** Each fault but the last two hits the leader. Clients still reach a leader that is cut off. */
     enum Fault {
         KILL,
         PAUSE,
         CUT_OFF,
         TERMINATE,
-        KILL_GATEWAY
+        KILL_GATEWAY,
+        KILL_ALL_REPLICAS
     }
 
     private record Observation(double gapMs, double slowestAnswerMs, long failureCount) {
@@ -119,7 +120,12 @@ public final class FailoverBenchmark implements Callable<Integer> {
             workload.start();
             System.out.println("warm-up: " + observeExchanges(Duration.ofSeconds(restSeconds)));
             for (Fault fault : faults) {
-                runTrials(cluster, monitor, fault);
+                if (fault == Fault.KILL_ALL_REPLICAS) {
+                    new RestartTrials(cluster, monitor, exchanges)
+                            .runTrials(trialCount, FAULT_DURATION, Duration.ofSeconds(restSeconds));
+                } else {
+                    runTrials(cluster, monitor, fault);
+                }
             }
         }
     }
@@ -159,7 +165,8 @@ public final class FailoverBenchmark implements Callable<Integer> {
 
     private static void injectFault(ProxiedCluster cluster, Fault fault, String target) {
         switch (fault) {
-            case KILL, KILL_GATEWAY -> cluster.getProcess(target).kill();
+            case KILL, KILL_GATEWAY, KILL_ALL_REPLICAS ->
+                cluster.getProcess(target).kill();
             case PAUSE -> cluster.getProcess(target).pause();
             case TERMINATE -> cluster.getProcess(target).terminate();
             case CUT_OFF -> {
@@ -173,7 +180,8 @@ public final class FailoverBenchmark implements Callable<Integer> {
 
     private static void repairFault(ProxiedCluster cluster, Fault fault, String target) {
         switch (fault) {
-            case KILL, KILL_GATEWAY, TERMINATE -> cluster.getProcess(target).start();
+            case KILL, KILL_GATEWAY, KILL_ALL_REPLICAS, TERMINATE ->
+                cluster.getProcess(target).start();
             case PAUSE -> cluster.getProcess(target).resume();
             case CUT_OFF -> cluster.getNetwork().healLinks(false);
         }

@@ -13,7 +13,9 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Reads the status and the metrics of individual replicas, apart from the client under measurement. */
 final class ReplicaMonitor implements AutoCloseable {
@@ -59,6 +61,24 @@ final class ReplicaMonitor implements AutoCloseable {
             Thread.sleep(POLL_INTERVAL);
         } while (System.nanoTime() - startNs < READY_TIMEOUT.toNanos());
         throw new IllegalStateException(replicaId + " is not ready: " + problem);
+    }
+
+    Set<String> listReplicaIds() {
+        return urlByReplica.keySet();
+    }
+
+    /** Returns whether a replica answers with a status that satisfies {@code condition}. */
+    boolean hasAnyStatus(Predicate<ServiceStatus> condition) throws InterruptedException {
+        for (String replicaId : urlByReplica.keySet()) {
+            try {
+                if (condition.test(STATUS_READER.readValue(readText(replicaId, "/v1/status")))) {
+                    return true;
+                }
+            } catch (IOException expected) {
+                // The replica has not opened its port or loaded its users yet.
+            }
+        }
+        return false;
     }
 
     long readStationLossCount(String replicaId) throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package io.interlock.cli.service;
 
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
+import io.interlock.deployment.AotCache;
 import io.interlock.protocol.codec.Json;
 import io.interlock.server.process.ReplicaConfiguration;
 import io.interlock.server.process.ReplicaProcess;
@@ -21,6 +22,7 @@ public final class ReplicaCommand implements Subcommand {
     public Integer call() {
         ReplicaProcess process = ReplicaProcess.start(Json.read(configurationFile, ReplicaConfiguration.class));
         Runtime.getRuntime().addShutdownHook(new Thread(process::close, "shutdown"));
+        AotCache.findConfigured().ifPresent(AotCache::createInBackground);
         System.err.println("error: " + process.awaitFatalError());
         return ExitCode.SOFTWARE;
     }

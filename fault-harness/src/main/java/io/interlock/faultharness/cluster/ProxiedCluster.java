@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.rules.RuleModes;
+import io.interlock.deployment.AotCache;
 import io.interlock.deployment.CertificateIssuer;
 import io.interlock.deployment.ChildProcess;
 import io.interlock.deployment.ClusterInitializer;
@@ -48,10 +49,12 @@ public final class ProxiedCluster implements AutoCloseable {
     private final ClusterSettings settings;
     private final DeploymentDirectory directory;
     private final Deployment deployment;
+    private final AotCache aotCache;
 
     public ProxiedCluster(Path root, ClusterSettings settings) {
         this.settings = settings;
         directory = new DeploymentDirectory(root.toAbsolutePath());
+        aotCache = new AotCache(directory.root().resolve("services.aot"));
         IntStream.rangeClosed(1, settings.replicaCount() + 1)
                 .forEach(number -> replicas.put("r" + number, createHost("r" + number)));
         deployment = new Deployment(
@@ -73,6 +76,10 @@ public final class ProxiedCluster implements AutoCloseable {
         ModelDefinition model = GridGenerator.generate(settings.stationCount(), settings.seed());
         new ClusterInitializer(directory, deployment, model)
                 .initializeCluster(RuleModes.DEFAULTS, new InitialUsers().addSimulationUsers());
+        // An installed service has this cache from its second start on. Cached classes would hide patched ones.
+        if (settings.patchDirectory() == null) {
+            aotCache.createIfMissing();
+        }
         SimulatedField field = new SimulatedField(directory, deployment, model);
         List<Integer> iec104Ports = Stream.generate(() -> ports.allocatePorts(1))
                 .limit((long) settings.stationCount() * settings.iec104Percent() / 100)
@@ -156,7 +163,8 @@ public final class ProxiedCluster implements AutoCloseable {
 
     private void addProcess(String name, String command, Path configurationFile) throws IOException {
         Path logFile = Files.createDirectories(directory.root().resolve("logs")).resolve(name + ".log");
-        ServiceProcess process = new ServiceProcess(command, configurationFile, logFile, settings.hasOwnClocks());
+        ServiceProcess process = new ServiceProcess(
+                command, configurationFile, logFile, settings.hasOwnClocks(), aotCache.listJvmOptions());
         if (settings.patchDirectory() != null) {
             process.prependClassPath(settings.patchDirectory());
         }

@@ -30,10 +30,13 @@ public final class ServiceProcess {
     private final Path clockOffsetFile;
     private volatile @Nullable Process process;
 
-    ServiceProcess(String command, Path configurationFile, Path logFile, boolean hasOwnClock) {
+    ServiceProcess(String command, Path configurationFile, Path logFile, boolean hasOwnClock, List<String> jvmOptions) {
         String jvmOptionsFile = configurationFile.toString().replaceAll("json$", "jvm");
         builder = ChildProcess.createBuilder(
-                        List.of("@" + jvmOptionsFile, "-Dinterlock.supervised=true"),
+                        Stream.concat(
+                                        jvmOptions.stream(),
+                                        Stream.of("@" + jvmOptionsFile, "-Dinterlock.supervised=true"))
+                                .toList(),
                         command,
                         "--config",
                         configurationFile.toString())

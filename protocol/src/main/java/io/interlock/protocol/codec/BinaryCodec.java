@@ -15,7 +15,7 @@ import java.io.UncheckedIOException;
 public final class BinaryCodec {
     public static final int FORMAT_VERSION = 1;
 
-    private static final ObjectMapper MAPPER = SmileMapper.builder(SmileFactory.builder()
+    static final ObjectMapper MAPPER = SmileMapper.builder(SmileFactory.builder()
                     .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
                     .enable(SmileGenerator.Feature.CHECK_SHARED_STRING_VALUES)
                     // A replica halts if it cannot encode a message or decode a committed entry. A truncated

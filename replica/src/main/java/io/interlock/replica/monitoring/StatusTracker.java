@@ -163,7 +163,8 @@ public final class StatusTracker implements CommitListener {
         if (!hasQuorum) {
             return "no entry of the last " + MAX_STATE_AGE_MS + " ms has been applied";
         }
-        return isWarmingUp ? "warming up" : "";
+        // The leader decides every request anyway, so avoiding it gains nothing.
+        return isWarmingUp && replication.role() != ReplicationStatus.Role.LEADER ? "warming up" : "";
     }
 
     private static boolean isRecent(@Nullable Long ageMs) {

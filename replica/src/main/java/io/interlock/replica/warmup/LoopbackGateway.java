@@ -17,79 +17,32 @@ import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.protocol.gateway.ReplicaToGateway.LeaderHeartbeat;
-import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
-import io.interlock.transport.EventLoop;
-import io.interlock.transport.Framing;
-import io.interlock.transport.Identity;
-import io.interlock.transport.Network;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** An in-memory network with one gateway, whose stations execute each command at once. */
-final class LoopbackGateway implements Network, Connection {
-    private final EventLoop loop;
+/** A gateway whose stations execute each command at once. */
+final class LoopbackGateway {
     private final Map<String, Map<String, PointValue>> positionsByStation = new TreeMap<>();
     private final Map<String, Long> sequenceByStation = new HashMap<>();
-    private @Nullable ConnectionHandler replica;
+    private @Nullable Connection leaderConnection;
     private @Nullable LeaderHeartbeat heartbeat;
     private long batchCount;
 
-    LoopbackGateway(EventLoop loop, ModelDefinition model) {
-        this.loop = loop;
+    LoopbackGateway(ModelDefinition model) {
         for (ModelDefinition.Switch device : model.switches()) {
             setPosition(device.station(), device.id(), device.normalPosition() == Position.CLOSED);
         }
     }
 
-    @Override
-    public Cancellable listen(
-            List<EventLoop> loops,
-            String address,
-            Framing framing,
-            Function<EventLoop, ConnectionHandler> handlerFactory) {
-        ConnectionHandler handler = handlerFactory.apply(loop);
-        replica = handler;
-        loop.execute(() -> handler.onOpen(this));
-        return () -> {};
+    ConnectionHandler createReplicaConnection() {
+        return new ReplicaConnection();
     }
-
-    @Override
-    public void connect(
-            EventLoop dialerLoop, String address, Identity expectedPeer, Framing framing, ConnectionHandler handler) {
-        dialerLoop.execute(() -> handler.onClose("a loopback gateway accepts no connection"));
-    }
-
-    @Override
-    public Identity getPeer() {
-        return new Identity(Identity.Role.GATEWAY, "loopback");
-    }
-
-    @Override
-    public void send(byte[] payload) {
-        switch (BinaryCodec.decode(payload, ReplicaToGateway.class)) {
-            case LeaderHeartbeat newHeartbeat -> reportSnapshots(newHeartbeat);
-            case ReplicaToGateway.DeliverCommand delivery -> executeCommand(delivery.command());
-            default -> {}
-        }
-    }
-
-    @Override
-    public boolean isWritable() {
-        return true;
-    }
-
-    @Override
-    public void setReading(boolean isReading) {}
-
-    @Override
-    public void close(String reason) {}
 
     private void reportSnapshots(LeaderHeartbeat newHeartbeat) {
         heartbeat = newHeartbeat;
@@ -139,6 +92,30 @@ final class LoopbackGateway implements Network, Connection {
                 List.of(report),
                 false,
                 List.of(new LinkState(report.station(), true, false))));
-        loop.execute(() -> Objects.requireNonNull(replica).onFrame(frame));
+        Objects.requireNonNull(leaderConnection).send(frame);
+    }
+
+    private final class ReplicaConnection implements ConnectionHandler {
+        private @Nullable Connection connection;
+
+        @Override
+        public void onOpen(Connection newConnection) {
+            connection = newConnection;
+        }
+
+        @Override
+        public void onFrame(byte[] payload) {
+            switch (BinaryCodec.decode(payload, ReplicaToGateway.class)) {
+                case LeaderHeartbeat newHeartbeat -> {
+                    leaderConnection = connection;
+                    reportSnapshots(newHeartbeat);
+                }
+                case ReplicaToGateway.DeliverCommand delivery -> executeCommand(delivery.command());
+                default -> {}
+            }
+        }
+
+        @Override
+        public void onClose(String reason) {}
     }
 }

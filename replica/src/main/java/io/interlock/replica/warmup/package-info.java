@@ -1,2 +1,2 @@
-/** Runs the replica's code on throwaway data at start, so that no real command pays for class loading or the JIT. */
+/** A cluster in memory, on which a starting replica exercises its code. */
 package io.interlock.replica.warmup;

@@ -53,9 +53,7 @@ public final class ApiServer implements AutoCloseable {
     private final int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
     private ApiServer(ReplicaService service) {
-        vertx = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(eventLoopCount)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        vertx = createVertx(eventLoopCount);
         eventHub = EventHub.start(service);
     }
 
@@ -78,9 +76,15 @@ public final class ApiServer implements AutoCloseable {
         }
     }
 
-    /** Loads and compiles the HTTP part of the command path. Blocks for about a second. */
-    public void exerciseCommandPath() {
-        WarmUp.exerciseCommandPath(vertx);
+    /** Returns the bound port. */
+    public int getPort() {
+        return listeners.getFirst().actualPort();
+    }
+
+    public static Vertx createVertx(int eventLoopCount) {
+        return Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(eventLoopCount)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     }
 
     /** Stops accepting requests, and gives those in progress a short time to finish. */

@@ -9,14 +9,13 @@ import io.interlock.replica.Replica;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaSettings;
 import io.interlock.replica.monitoring.StateLoopWatchdog;
-import io.interlock.replica.warmup.ReplicaWarmUp;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.replication.ReplicatedLogs;
 import io.interlock.replication.ReplicationEnvironment;
 import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.ReplicationStatus;
-import io.interlock.replication.warmup.ConsensusWarmUp;
 import io.interlock.server.http.ApiServer;
+import io.interlock.server.warmup.ProcessWarmUp;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Identity;
 import io.interlock.transport.NettyEventLoop;
@@ -87,24 +86,15 @@ public final class ReplicaProcess implements AutoCloseable {
 
     private void startServices(ReplicaConfiguration configuration) {
         ReplicaSettings settings = configuration.createReplicaSettings();
-        CompletableFuture<?> warmUp =
-                CompletableFuture.supplyAsync(() -> ReplicaWarmUp.exerciseCommandPath(ViewWarmUp::exerciseViews));
-        NettyEventLoop warmUpLoop = new NettyEventLoop("warm-up");
-        CompletableFuture<Void> consensusWarmUp =
-                ConsensusWarmUp.runOn(warmUpLoop).whenComplete((result, failure) -> warmUpLoop.close());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         ReplicaEnvironment environment = createEnvironment(configuration, registry);
         new JvmMemoryMetrics().bindTo(registry);
         new DiskSpaceMetrics(configuration.dataDirectory().toFile()).bindTo(registry);
         Replica replica = Replica.start(settings, environment);
         addAsynchronousShutdown(replica::stop);
-        // After a power cut a slow answer is better than none, so the warm-up delays only the readiness.
         replica.setWarmingUp(true);
-        ApiServer apiServer = addResource(ApiServer.start(configuration.http(), replica.getService(), registry));
-        apiServer.exerciseCommandPath();
-        warmUp.join();
-        consensusWarmUp.join();
-        replica.setWarmingUp(false);
+        addResource(ApiServer.start(configuration.http(), replica.getService(), registry));
+        ProcessWarmUp.startAfterRecovery(replica.getService(), () -> replica.setWarmingUp(false));
         addAsynchronousShutdown(() -> CompletableFuture.completedFuture(environment.log())
                 .thenComposeAsync(ReplicatedLog::transferLeadership, environment.stateLoop()));
         LOGGER.info(

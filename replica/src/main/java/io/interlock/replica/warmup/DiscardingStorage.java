@@ -1,4 +1,4 @@
-package io.interlock.replication.warmup;
+package io.interlock.replica.warmup;
 
 import io.interlock.replication.storage.Storage;
 import io.interlock.replication.storage.WritableFile;

@@ -1,4 +1,4 @@
-package io.interlock.server.process;
+package io.interlock.server.warmup;
 
 import io.interlock.console.diagram.StationLayout;
 import io.interlock.console.view.GridView;

@@ -1,0 +1,79 @@
+package io.interlock.server.warmup;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.interlock.archive.ArchiveEntry;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.core.state.log.LogEntry;
+import io.interlock.protocol.codec.CodecPreloader;
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.protocol.http.Problem;
+import io.interlock.replica.ReplicaService;
+import io.interlock.replica.peer.PeerMessage;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The warm-up of a replica process, which may become the leader at the worst moment. It starts after the recovery,
+ * because the compilations that it queues would delay those that the recovery needs. See journal/cold-start.md.
+ */
+public final class ProcessWarmUp {
+    /** The system property with the time limit. At 0, the warm-up only loads the classes. */
+    public static final String DURATION_PROPERTY = "interlock.warmUpMs";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProcessWarmUp.class);
+    private static final long DEFAULT_DURATION_MS = 3_000;
+    private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration FRESHNESS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private ProcessWarmUp() {}
+
+    /** Returns at once. {@code completionHandler} also runs after a failure, which only leaves the replica slower. */
+    public static void startAfterRecovery(ReplicaService service, Runnable completionHandler) {
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+            preloadCodecs();
+            waitUntilFresh(service, QUORUM_TIMEOUT, FRESHNESS_TIMEOUT);
+            long startNs = System.nanoTime();
+            try {
+                Map<Outcome, Integer> countByOutcome = new CommandPathWarmUp()
+                        .exerciseCommandPath(Duration.ofMillis(Long.getLong(DURATION_PROPERTY, DEFAULT_DURATION_MS)));
+                LOGGER.info(
+                        "Warmed up in {} ms with the decisions {}",
+                        NANOSECONDS.toMillis(System.nanoTime() - startNs),
+                        countByOutcome);
+            } catch (RuntimeException e) {
+                LOGGER.warn("The warm-up ended early: {}", e.toString());
+            }
+            completionHandler.run();
+        });
+    }
+
+    private static void preloadCodecs() {
+        CodecPreloader.preloadBinaryTypes(
+                LogEntry.class, ArchiveEntry.class, PeerMessage.class, GatewayToReplica.class, ReplicaToGateway.class);
+        CodecPreloader.preloadJsonTypes(Request.class, Resource.class, Problem.class);
+    }
+
+    static void waitUntilFresh(ReplicaService service, Duration quorumTimeout, Duration freshnessTimeout) {
+        waitUntil(() -> service.getStatus().hasQuorum(), quorumTimeout);
+        waitUntil(
+                () -> service.getStatus().freshStationCount()
+                        == service.getStatus().stationCount(),
+                freshnessTimeout);
+    }
+
+    private static void waitUntil(BooleanSupplier condition, Duration timeout) {
+        long startNs = System.nanoTime();
+        while (!condition.getAsBoolean() && System.nanoTime() - startNs < timeout.toNanos()) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+}
