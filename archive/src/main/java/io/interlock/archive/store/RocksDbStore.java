@@ -22,6 +22,8 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -30,6 +32,12 @@ import org.rocksdb.WriteOptions;
 public final class RocksDbStore implements KeyValueStore {
     private static final long CACHE_BYTES = 48 << 20;
     private static final long WRITE_BUFFER_BYTES = 16 << 20;
+    /**
+     * Index keys are random, so each merge of flushed files rewrites the whole base level. RocksDB's default of 256 MiB
+     * suits write buffers larger than ours.
+     */
+    private static final long BASE_LEVEL_BYTES = 32 << 20;
+
     /** Writes files back in small steps, so that a flush does not delay the fsync of the replicated log. */
     private static final long WRITEBACK_BYTES = 256 << 10;
 
@@ -48,6 +56,8 @@ public final class RocksDbStore implements KeyValueStore {
             .setPartitionFilters(true)
             .setCacheIndexAndFilterBlocks(true);
 
+    private static final SstPartitionerFactory KEY_SPACE_PARTITIONER = new SstPartitionerFixedPrefixFactory(1);
+
     private final Path directory;
     private final boolean isReadOnly;
     private final Options options = new Options()
@@ -55,7 +65,11 @@ public final class RocksDbStore implements KeyValueStore {
             .setTableFormatConfig(TABLE_CONFIGURATION)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setMaxWriteBufferNumber(4)
-            // Each new request looks up its absent requestId on the state thread.
+            .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
+            .setTargetFileSizeBase(BASE_LEVEL_BYTES / 2)
+            // Files hold one key space each, so that those with ascending keys move down without being rewritten.
+            .setSstPartitionerFactory(KEY_SPACE_PARTITIONER)
+            // Each new request looks up its absent requestId.
             .setMemtablePrefixBloomSizeRatio(0.03)
             .setMemtableWholeKeyFiltering(true)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
