@@ -4,6 +4,8 @@ import static io.interlock.core.telemetry.PointValue.CLOSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StationLinkFreshnessTest extends AbstractStationLinkTest {
     @Test
@@ -26,6 +28,23 @@ class StationLinkFreshnessTest extends AbstractStationLinkTest {
             assertThat(leader.getAgeMs("A")).isGreaterThanOrEqualTo(3000);
         }
         assertThat(leader.getValues("A.Q0")).contains(CLOSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 190, 194", "100, 199, 201", "170, 190, 211", "5000, 190, 211"})
+    void probesWithinFivePercentOfTheIntervalAndInStepWithCyclicUpdates(
+            int updateIntervalMs, long minIntervalMs, long maxIntervalMs) {
+        for (int elapsedMs = 0; elapsedMs < 10_000; elapsedMs += updateIntervalMs) {
+            station.sendUpdates(2, 131_000);
+            runForMs(updateIntervalMs);
+        }
+        var watermarks = leader.getWatermarks("A").reversed();
+        for (int index = 0; index < 20; index++) {
+            // Watermarks are rounded to milliseconds.
+            assertThat(watermarks.get(index).logTimeMs()
+                            - watermarks.get(index + 1).logTimeMs())
+                    .isBetween(minIntervalMs - 1, maxIntervalMs + 1);
+        }
     }
 
     @Test

@@ -31,6 +31,11 @@ final class AcceptedHandler implements ConnectionHandler {
     }
 
     @Override
+    public void onReadable() {
+        delegate.onReadable();
+    }
+
+    @Override
     public void onFrame(byte[] payload) {
         delegate.onFrame(payload);
     }

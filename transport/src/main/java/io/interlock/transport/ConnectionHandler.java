@@ -5,6 +5,12 @@ public interface ConnectionHandler {
     /** Called after the TLS handshake. */
     void onOpen(Connection connection);
 
+    /**
+     * Called on an accepted, open connection before arrived input is read. Frames sent here leave first, and so carry
+     * the TCP acknowledgement that would otherwise need a packet of its own.
+     */
+    default void onReadable() {}
+
     /** Called for each frame, in order. An exception closes the connection with its message as the reason. */
     void onFrame(byte[] payload);
 

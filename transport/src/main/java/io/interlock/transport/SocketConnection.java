@@ -167,6 +167,9 @@ final class SocketConnection extends SelectorHandle<SocketChannel> implements Co
             if ((readyOperations & OP_WRITE) != 0) {
                 flushQueue();
             }
+            if ((readyOperations & OP_READ) != 0 && canRead() && wasOpened) {
+                notifyReadable();
+            }
             if ((readyOperations & OP_READ) != 0 && canRead()) {
                 readSocket();
             }
@@ -213,6 +216,14 @@ final class SocketConnection extends SelectorHandle<SocketChannel> implements Co
         errorPrefix = "";
         wasOpened = true;
         handler.onOpen(this);
+    }
+
+    private void notifyReadable() throws IOException {
+        long queuedBytes = sendQueue.getSizeBytes();
+        handler.onReadable();
+        if (sendQueue.getSizeBytes() > queuedBytes) {
+            writeFrames();
+        }
     }
 
     private boolean canRead() {

@@ -67,8 +67,7 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     public final void onOpen(Connection openedConnection) {
         connection = openedConnection;
         context.openSessions().add(this);
-        timer = loop.schedulePeriodically(
-                timerIntervalNs, () -> runIfOpen(() -> handleTimer(loop.getMonotonicTimeNs())));
+        restartTimer();
         runIfOpen(() -> handleOpen(openedConnection, loop.getMonotonicTimeNs()));
     }
 
@@ -108,6 +107,14 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
         }));
     }
 
+    /** Runs {@link #handleTimer} now, and starts the timer's interval again. */
+    protected final void fireTimerEarly() {
+        runIfOpen(() -> {
+            restartTimer();
+            handleTimer(loop.getMonotonicTimeNs());
+        });
+    }
+
     protected final void sendFrame(byte[] payload) {
         if (connection != null) {
             connection.send(payload);
@@ -140,6 +147,12 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
         stream = new StationStream(header, sequence, image, this, context.queue());
         stream.applyCatalog(catalogEntry);
         return stream;
+    }
+
+    private void restartTimer() {
+        timer.cancel();
+        timer = loop.schedulePeriodically(
+                timerIntervalNs, () -> runIfOpen(() -> handleTimer(loop.getMonotonicTimeNs())));
     }
 
     private void endStream() {

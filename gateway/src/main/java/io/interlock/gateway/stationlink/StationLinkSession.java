@@ -27,16 +27,22 @@ import java.util.concurrent.TimeUnit;
 final class StationLinkSession extends DriverSession {
     private static final long IDLE_TIMEOUT_SECONDS = 60;
 
+    /** A probe may leave this fraction of its interval early or late, to coincide with input from the station. */
+    private static final int PROBE_SLACK_DIVISOR = 20;
+
     private final ProbeWindow probes = new ProbeWindow();
     private final LinkLimiter limiter;
+    private final long minProbeIntervalNs;
     private String station = "";
     private boolean isSubscribed;
     private boolean isUnknownStationReported;
     private long subscribedIncarnation;
     private long lastFrameNs;
+    private long lastProbeNs;
 
     StationLinkSession(DriverContext context, EventLoop loop, long probeIntervalNs, LinkLimiter limiter) {
-        super(context, loop, probeIntervalNs);
+        super(context, loop, probeIntervalNs + probeIntervalNs / PROBE_SLACK_DIVISOR);
+        this.minProbeIntervalNs = probeIntervalNs - probeIntervalNs / PROBE_SLACK_DIVISOR;
         this.limiter = limiter;
     }
 
@@ -89,6 +95,14 @@ final class StationLinkSession extends DriverSession {
             throw new InvalidInputException("no frame arrived for " + IDLE_TIMEOUT_SECONDS + " s");
         }
         sendProbe(nowNs);
+    }
+
+    /** A probe that leaves now finds the link's state in the processor's cache, and saves a TCP acknowledgement. */
+    @Override
+    public void onReadable() {
+        if (isSubscribed && loop.getMonotonicTimeNs() - lastProbeNs >= minProbeIntervalNs) {
+            fireTimerEarly();
+        }
     }
 
     @Override
@@ -167,6 +181,7 @@ final class StationLinkSession extends DriverSession {
     }
 
     private void sendProbe(long nowNs) {
+        lastProbeNs = nowNs;
         sendMessage(GatewayMessage.newBuilder().setProbe(Probe.newBuilder().setId(probes.addProbe(nowNs))));
     }
 

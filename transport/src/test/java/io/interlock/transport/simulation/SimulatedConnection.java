@@ -131,7 +131,10 @@ final class SimulatedConnection implements Connection {
             peer.process.execute(peer::notifyWritable);
         }
         try {
-            handler.onFrame(payload);
+            handler.onReadable();
+            if (!isClosed) {
+                handler.onFrame(payload);
+            }
         } catch (RuntimeException e) {
             world.getFrameErrors().add(e);
             close(String.valueOf(e.getMessage()));
