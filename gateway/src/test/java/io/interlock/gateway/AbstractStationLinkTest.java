@@ -36,7 +36,7 @@ abstract class AbstractStationLinkTest extends SimulatedGatewayTest {
     static long countGaps(List<StationReport> reports) {
         return IntStream.range(1, reports.size())
                 .filter(index -> reports.get(index).fromSequence()
-                        != reports.get(index - 1).toSequence())
+                        > reports.get(index - 1).toSequence())
                 .count();
     }
 }

@@ -9,6 +9,7 @@ import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALU
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.StationReport.Watermark;
 import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
 import io.interlock.protocol.gateway.ReplicaToGateway.SnapshotRequest;
@@ -43,6 +44,38 @@ class StationLinkForwardingTest extends AbstractStationLinkTest {
         runForMs(10);
         assertThat(leader.getValues("A.VT")).isEqualTo(expected);
         assertThat(countGaps(leader.getReports("A"))).isZero();
+    }
+
+    @Test
+    void leavesNoGapIfTheLeaderSkipsAllReportsWithoutData() {
+        for (int count = 0; count < 5; count++) {
+            station.sendUpdates(2, 131_000);
+            runForMs(500);
+            station.sendUpdates(0, createToggles(2));
+            runForMs(10);
+        }
+        List<StationReport> reportsWithData =
+                leader.getReports("A").stream().filter(StationReport::hasData).toList();
+        assertThat(reportsWithData).hasSize(6);
+        assertThat(countGaps(reportsWithData)).isZero();
+    }
+
+    @Test
+    void listsEveryChangeOfItsRangeInEachReport() {
+        RandomGenerator random = world.createRandom();
+        for (int count = 0; count < 200; count++) {
+            station.sendUpdates(2, random.nextInt(200_000));
+            runForMs(random.nextInt(150));
+        }
+        List<StationReport> reports = leader.getReports("A");
+        for (StationReport report : reports) {
+            assertThat(report.changes())
+                    .isEqualTo(reports.stream()
+                            .flatMap(other -> other.changes().stream())
+                            .filter(change -> change.sequence() > report.fromSequence()
+                                    && change.sequence() <= report.toSequence())
+                            .toList());
+        }
     }
 
     @Test

@@ -9,8 +9,10 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -31,6 +33,8 @@ public final class Decider {
     private final BiConsumer<LogEntry, Effects> sink;
     /** The gateways whose links date from an earlier term, until they send a batch in this one. */
     private final Set<String> unconfirmedGateways = new TreeSet<>();
+
+    private final Map<String, WatermarkThrottle> throttlesByGateway = new HashMap<>();
 
     private long termStartMs;
     private long logTimeMs;
@@ -109,7 +113,12 @@ public final class Decider {
     /** Emits the part of {@code batch} that is new and valid, if any. */
     public TelemetryResult decideTelemetry(TelemetryBatch batch) {
         unconfirmedGateways.remove(batch.gateway());
-        return new TelemetryFilter(state, batch.gateway(), logTimeMs, this::emitEntry).filterBatch(batch);
+        if (batch.hasAllLinks()) {
+            throttlesByGateway.remove(batch.gateway());
+        }
+        WatermarkThrottle throttle =
+                throttlesByGateway.computeIfAbsent(batch.gateway(), gateway -> new WatermarkThrottle());
+        return new TelemetryFilter(state, batch.gateway(), throttle, logTimeMs, this::emitEntry).filterBatch(batch);
     }
 
     private void requireGreaterIncarnation(long incarnation) {

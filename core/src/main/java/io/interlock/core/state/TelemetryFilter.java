@@ -32,6 +32,7 @@ final class TelemetryFilter {
     private final IdIndex stationIds;
     private final StationTable stations;
     private final String gateway;
+    private final WatermarkThrottle throttle;
     private final long logTimeMs;
     private final ReportTrimmer trimmer;
     private final Consumer<EntryContent> sink;
@@ -40,9 +41,15 @@ final class TelemetryFilter {
     private final BitSet acceptedStations = new BitSet();
 
     /** Creates a filter for one batch. {@code sink} must apply each entry to {@code state} before it returns. */
-    TelemetryFilter(InterlockState state, String gateway, long logTimeMs, Consumer<EntryContent> sink) {
+    TelemetryFilter(
+            InterlockState state,
+            String gateway,
+            WatermarkThrottle throttle,
+            long logTimeMs,
+            Consumer<EntryContent> sink) {
         this.state = state;
         this.gateway = gateway;
+        this.throttle = throttle;
         this.logTimeMs = logTimeMs;
         this.sink = sink;
         stationIds = state.getModel().getStations();
@@ -92,11 +99,17 @@ final class TelemetryFilter {
         }
         boolean continuesStream =
                 !hasGap && stream.isContiguous() && (report.toSequence() > stream.sequence() || watermark != null);
-        if (usesSnapshot || continuesStream) {
+        if (usesSnapshot || (continuesStream && !canSkipReport(station, stream, report))) {
             acceptedReports.add(trimmer.trimReport(
                     station, report, hasGap ? report.fromSequence() : stream.sequence(), usesSnapshot, watermark));
             acceptedStations.set(station);
         }
+    }
+
+    /** A watermark can end a dispatched command, so a station with one gets them all. */
+    private boolean canSkipReport(int station, StationStream stream, StationReport report) {
+        return throttle.canSkipReport(report, stream, logTimeMs)
+                && state.getTables().permits().getDevicesInField(station).isEmpty();
     }
 
     private boolean isCoveredByOtherGateway(StationStream stream) {

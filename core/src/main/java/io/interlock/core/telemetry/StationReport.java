@@ -44,6 +44,11 @@ public record StationReport(
      */
     public record Watermark(long term, long logTimeMs, long stationClockMs) {}
 
+    /** Returns false if the report only advances the sequence number or the watermark. */
+    public boolean hasData() {
+        return snapshot != null || !changes.isEmpty() || !commands.isEmpty();
+    }
+
     public StationReport withWatermark(@Nullable Watermark newWatermark) {
         return new StationReport(station, epoch, fromSequence, toSequence, snapshot, changes, commands, newWatermark);
     }

@@ -33,7 +33,7 @@ public final class StationStream {
     private List<String> reportedPendingDevices = List.of();
     private @Nullable StationPoints catalogEntry;
     private long sequence;
-    private long sentSequence;
+    private long nextFromSequence;
     private long freshAtNs;
     private long stationClockMs;
     private boolean hasWatermark;
@@ -177,7 +177,7 @@ public final class StationStream {
             reports.add(new StationReport(
                     header.station(),
                     header.epoch(),
-                    sentSequence,
+                    nextFromSequence,
                     sequence,
                     null,
                     List.copyOf(unsentChanges),
@@ -197,9 +197,12 @@ public final class StationStream {
                     commands.getReports(),
                     watermark));
         }
+        // The range of a report without data is repeated in the next one, so that the leader may skip it.
+        if (needsSnapshot || !unsentChanges.isEmpty() || !unsentCommands.isEmpty()) {
+            nextFromSequence = sequence;
+        }
         unsentChanges.clear();
         unsentCommands.clear();
-        sentSequence = sequence;
         hasGap = false;
         isSnapshotRequested = false;
         isWatermarkUnsent = false;

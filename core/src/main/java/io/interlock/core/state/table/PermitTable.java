@@ -110,7 +110,7 @@ public final class PermitTable {
                 .toList();
     }
 
-    IntList getDevicesInField(int station) {
+    public IntList getDevicesInField(int station) {
         return devicesInField.getOrDefault(station, IntList.of());
     }
 

@@ -48,14 +48,11 @@ final class TelemetryApplier {
             applySnapshot(station, snapshot, !isSameEpoch || report.fromSequence() > previous.sequence());
         }
         applyInSequenceOrder(report);
-        boolean hasData = snapshot != null
-                || !report.changes().isEmpty()
-                || !report.commands().isEmpty();
         StationStream stream = new StationStream(
                 snapshot == null ? previous.coverage() : StationStream.Coverage.COMPLETE,
                 report.epoch(),
                 report.toSequence(),
-                hasData ? transaction.getLogTimeMs() : previous.lastDataMs(),
+                report.hasData() ? transaction.getLogTimeMs() : previous.lastDataMs(),
                 report.watermark() == null && isSameEpoch ? previous.watermark() : report.watermark(),
                 previous.gateways(),
                 snapshot == null ? previous.pendingDevices() : findPendingDevices(snapshot, previous));
