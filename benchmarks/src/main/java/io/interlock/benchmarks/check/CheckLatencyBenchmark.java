@@ -24,8 +24,6 @@ import picocli.CommandLine.Option;
  */
 @CommandLine.Command(name = "check-latency", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class CheckLatencyBenchmark implements Runnable {
-    private static final String INCOMPLETE_SEARCH_TEXT = "too many positions are uncertain";
-
     @Option(names = "--grid", description = "A station count for the generator, or a model file.")
     String grid = "420";
 
@@ -97,7 +95,7 @@ public final class CheckLatencyBenchmark implements Runnable {
                 latenciesNsByKind.computeIfAbsent(kind, key -> new Histogram(2)).recordValue(latencyNs);
                 if (reasons.isEmpty()) {
                     permittedCount++;
-                } else if (reasons.stream().allMatch(reason -> reason.message().contains(INCOMPLETE_SEARCH_TEXT))) {
+                } else if (reasons.stream().allMatch(CommandChecker::isUndecided)) {
                     unprovenRefusalCount++;
                 }
             }
@@ -124,7 +122,7 @@ public final class CheckLatencyBenchmark implements Runnable {
         }
     }
 
-    private static String formatLatencies(Histogram latenciesNs) {
+    static String formatLatencies(Histogram latenciesNs) {
         return String.format(
                 Locale.ROOT,
                 "mean %6.1f  p50 %6.1f  p99 %7.1f  p99.9 %8.1f  max %8.1f us",

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommandTraffic {
     private static final int OPERATOR_COUNT = 40;
+    private static final int SATURATED_OPERATOR_COUNT = 400;
     private static final int CHANGES_PER_COMMAND = 2_500;
     private static final int MAX_CIRCUIT_BREAKERS = 6;
 
@@ -38,8 +39,8 @@ public final class CommandTraffic {
     private final GridCondition condition;
     private final Random random;
     private final SkewedDevices devices;
-    private final List<Operator> operators =
-            Stream.generate(Operator::new).limit(OPERATOR_COUNT).toList();
+    private final boolean isSaturated;
+    private final List<Operator> operators;
 
     private static final class Operator {
         final Deque<Integer> remainingSteps = new ArrayDeque<>();
@@ -52,6 +53,10 @@ public final class CommandTraffic {
     public CommandTraffic(GridModel model, GridCondition condition, int standingPermitCount, long seed) {
         this.model = model;
         this.condition = condition;
+        isSaturated = condition == GridCondition.SATURATED;
+        operators = Stream.generate(Operator::new)
+                .limit(isSaturated ? SATURATED_OPERATOR_COUNT : OPERATOR_COUNT)
+                .toList();
         state = Grids.createNormalState(model);
         random = new Random(seed);
         devices = new SkewedDevices(model, random);
@@ -80,7 +85,7 @@ public final class CommandTraffic {
         if (condition == GridCondition.CHURN) {
             changePositions();
         }
-        if (random.nextInt(10) == 0) {
+        if (random.nextInt(10) < (isSaturated ? 9 : 1)) {
             var unused = check.apply(Grids.createToggle(state, devices.drawDevice()));
             return;
         }
@@ -93,6 +98,9 @@ public final class CommandTraffic {
         Verdict verdict = check.apply(command);
         if (verdict.reasons().isEmpty()) {
             issuePermit(command);
+            if (isSaturated && !model.getSwitchKind(command.device()).isLoadBreaking()) {
+                state.setReading(command.device(), Reading.INTERMEDIATE);
+            }
             operator.completion = () -> completeCommand(command, verdict);
             if (!isRestoring) {
                 operator.stepsToUndo.push(command.device());

@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 /** The states of the grid in which checks are measured. */
 public enum GridCondition {
     NORMAL,
+    /** The mix of a capacity test: 400 operators whose disconnectors are in travel, and nine mistakes in ten commands. */
+    SATURATED,
     /** 10% of the stations are silent, and 0.5% of the other points have bad quality. */
     SILENT,
     /** As {@link #SILENT}, with 90% of the stations silent. */
@@ -31,10 +33,7 @@ public enum GridCondition {
             IntStream.range(0, model.getPoints().size())
                     .filter(point -> random.nextDouble() < 0.005)
                     .forEach(point -> state.setReading(point, Reading.BAD_QUALITY));
-            IntStream.range(0, model.getStations().size())
-                    .filter(station -> random.nextDouble() < (this == SILENT ? 0.1 : 0.9))
-                    .flatMap(station -> model.getStationPoints(station).intStream())
-                    .forEach(point -> state.setReading(point, Reading.STALE));
+            silenceStations(state, random, this == SILENT ? 0.1 : 0.9);
         } else if (this == FAULT) {
             IntStream.range(0, model.getSwitchCount())
                     .filter(device ->
@@ -57,6 +56,14 @@ public enum GridCondition {
             }
             Grids.updateSensors(state);
         }
+    }
+
+    static void silenceStations(TopologyState state, Random random, double probability) {
+        GridModel model = state.getModel();
+        IntStream.range(0, model.getStations().size())
+                .filter(station -> random.nextDouble() < probability)
+                .flatMap(station -> model.getStationPoints(station).intStream())
+                .forEach(point -> state.setReading(point, Reading.STALE));
     }
 
     /** Grows each area breadth first from the first unassigned station, so that areas are connected where possible. */

@@ -4,15 +4,14 @@ import io.interlock.core.topology.TopologyState;
 
 /** The compared designs; see journal/connectivity.md. */
 public enum ConnectivityDesign {
-    /** The design in production. */
-    CONTRACTED_STATIONS,
+    PRODUCTION,
     NODE_SEARCH,
     MAINTAINED_LABELS,
     POWSYBL_DTREE;
 
     Connectivity createConnectivity(TopologyState state) {
         return switch (this) {
-            case CONTRACTED_STATIONS -> new ContractedConnectivity(state);
+            case PRODUCTION -> new ContractedConnectivity(state);
             case NODE_SEARCH -> new GraphPairConnectivity(state, SearchedGraph::new);
             case MAINTAINED_LABELS -> new GraphPairConnectivity(state, LabeledGraph::new);
             case POWSYBL_DTREE -> new GraphPairConnectivity(state, DTreeGraph::new);

@@ -10,7 +10,7 @@ import io.interlock.core.topology.search.Avoidance;
 import io.interlock.core.topology.search.PathSearch;
 import io.interlock.core.topology.search.WhatIf;
 
-/** The production search over lazily contracted stations. */
+/** The production search, through the same calls as a check. */
 record ContractedConnectivity(TopologyState state) implements Connectivity {
     @Override
     public void setReading(int device, Reading reading) {

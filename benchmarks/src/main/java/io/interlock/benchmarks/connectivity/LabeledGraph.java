@@ -1,6 +1,7 @@
 package io.interlock.benchmarks.connectivity;
 
 import io.interlock.core.model.GridModel;
+import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.search.NodeSearch;
 import it.unimi.dsi.fastutil.ints.IntList;
 
@@ -15,9 +16,10 @@ final class LabeledGraph implements TwoValuedGraph {
         this.model = model;
         graph = new SearchedGraph(model);
         labels = new int[model.getNodes().size()];
+        TopologyState state = new TopologyState(model);
         for (int node = 0; node < labels.length; node++) {
             if (labels[node] == 0) {
-                relabelNodes(NodeSearch.overBranches(model, node).listNodes(), ++lastLabel);
+                relabelNodes(NodeSearch.overBranches(state, node).listNodes(), ++lastLabel);
             }
         }
     }

@@ -86,7 +86,22 @@ public final class Adjacency {
     }
 
     public EdgeKind getKind(int edge) {
-        return KINDS[edgeWords[2 * edge + 1] & ((1 << KIND_BITS) - 1)];
+        return KINDS[getKindOrdinal(edge)];
+    }
+
+    /** Spares the inner loop of a search the two dependent loads of {@code getKind(edge).ordinal()}. */
+    public int getKindOrdinal(int edge) {
+        return edgeWords[2 * edge + 1] & ((1 << KIND_BITS) - 1);
+    }
+
+    /** Returns the edge of the switch {@code device} that leaves {@code node}, or {@link IdIndex#ABSENT}. */
+    public int findSwitchEdge(int node, int device) {
+        for (int edge = getFirstEdge(node); edge < getFirstEdge(node + 1); edge++) {
+            if (getElement(edge) == device && getKind(edge).isSwitch()) {
+                return edge;
+            }
+        }
+        return IdIndex.ABSENT;
     }
 
     /** Returns the index of the edge's switch, line or transformer in its list of the model definition. */

@@ -31,10 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommandChecker {
     /** The graph steps for one condition. See journal/exactness.md. */
-    public static final long DEFAULT_STEP_BUDGET = 100_000;
+    public static final long DEFAULT_STEP_BUDGET = 300_000;
 
     /** The graph steps for one check. */
-    private static final long TOTAL_STEP_BUDGET = 300_000;
+    private static final long TOTAL_STEP_BUDGET = 800_000;
 
     private final TopologyState state;
     private final GridModel model;
@@ -53,6 +53,11 @@ public final class CommandChecker {
         this.modes = modes;
         this.texts = new ReasonTexts(state, ages);
         this.stepBudget = stepBudget;
+    }
+
+    /** Returns whether {@code reason} only says that a search reached its step budget, so that it may be needless. */
+    public static boolean isUndecided(Reason reason) {
+        return reason.message().contains(MessageTemplate.SEARCH_INCOMPLETE.formatText(Map.of()));
     }
 
     /** Checks a new command: own position, reservation, all rules and conflicts with outstanding permits. */
@@ -95,7 +100,7 @@ public final class CommandChecker {
             return new int[0];
         }
         WhatIf whatIf = new WhatIf(state, command.device());
-        WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), stepBudget, TOTAL_STEP_BUDGET);
+        WitnessSearch search = new WitnessSearch(whatIf, stepBudget, TOTAL_STEP_BUDGET);
         Frame before = new Frame(whatIf.getGraph(View.CONDUCTING), Overlay.EMPTY.withPosition(command.device(), false));
         return Arrays.stream(sections)
                 .filter(section -> {
@@ -158,7 +163,7 @@ public final class CommandChecker {
     }
 
     private List<Reason> findReasons(WhatIf whatIf, Movement movement) {
-        WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), stepBudget, TOTAL_STEP_BUDGET);
+        WitnessSearch search = new WitnessSearch(whatIf, stepBudget, TOTAL_STEP_BUDGET);
         HazardRules hazards = new HazardRules(whatIf, movement);
         List<Reason> reasons = new ArrayList<>();
         for (ReasonCode rule : ApplicableRules.listRules(movement)) {
@@ -185,12 +190,8 @@ public final class CommandChecker {
             }
         }
         if (movement.device() != IdIndex.ABSENT) {
-            // After a locked violation, a conflict only adds detail, so it gets a smaller budget and must be proven.
-            boolean isLocked = hasLockedReason(reasons);
-            WitnessSearch conflictSearch =
-                    isLocked ? new WitnessSearch(whatIf.getPathSearch(), stepBudget, DEFAULT_STEP_BUDGET) : search;
-            PermitConflict conflict = new ConflictFinder(whatIf, modes, movement, conflictSearch).findConflict();
-            if (conflict != null && (!isLocked || conflict.finding().witness().isProven())) {
+            PermitConflict conflict = new ConflictFinder(whatIf, modes, movement, search).findConflict();
+            if (conflict != null) {
                 reasons.add(new ReasonFactory(whatIf, movement, texts).explainConflict(conflict));
             }
         }
@@ -207,10 +208,10 @@ public final class CommandChecker {
         if (sensors.length == 0) {
             return List.of();
         }
-        WitnessSearch search = new WitnessSearch(whatIf.getPathSearch(), 0, DEFAULT_STEP_BUDGET);
+        WitnessSearch search = new WitnessSearch(whatIf, 0, DEFAULT_STEP_BUDGET);
         return Arrays.stream(sensors)
-                .filter(sensor ->
-                        !search.isRefutedByBounds(reachesWithoutSource(whatIf, movement, model.getNode1(sensor))))
+                .filter(sensor -> !search.isRefutedByBounds(
+                        reachesWithoutSource(whatIf, movement, model.getNode1(sensor)), DEFAULT_STEP_BUDGET))
                 .mapToObj(model.getPoints()::getId)
                 .toList();
     }

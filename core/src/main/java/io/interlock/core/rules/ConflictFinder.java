@@ -1,7 +1,6 @@
 package io.interlock.core.rules;
 
 import static io.interlock.core.rules.condition.Condition.allOf;
-import static io.interlock.core.rules.condition.Condition.anyOf;
 import static io.interlock.core.rules.condition.Condition.not;
 
 import io.interlock.core.rules.condition.Condition;
@@ -13,115 +12,163 @@ import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.search.WhatIf;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the outstanding permits that would gain a violation if a new command were outstanding too. */
 final class ConflictFinder {
-    /** Enough for a connected silent area of about 180 stations. Beyond it, no permit can be shown to stay safe. */
-    private static final long INFLUENCE_STEP_BUDGET = 100_000;
+    private static final long BOUND_STEPS = 500;
+    private static final long SHORT_SEARCH_STEPS = 60_000;
 
     private final WhatIf whatIf;
     private final TopologyState state;
     private final RuleModes modes;
     private final Movement movement;
-    private final WitnessSearch search;
+    private final WitnessSearch fullSearch;
+    private final RuleInfluence influence;
 
     /** {@code permit} gains the violation in {@code finding}. */
     record PermitConflict(OutstandingCommand permit, Finding finding) {}
+
+    private record Candidate(OutstandingCommand permit, ReasonCode rule) {}
 
     ConflictFinder(WhatIf whatIf, RuleModes modes, Movement movement, WitnessSearch search) {
         this.whatIf = whatIf;
         this.state = whatIf.getState();
         this.modes = modes;
         this.movement = movement;
-        this.search = search;
+        this.fullSearch = search;
+        influence = new RuleInfluence(whatIf, movement);
     }
 
     /** Returns the first conflict that has a proven witness or, failing that, one that could not be excluded. */
     @Nullable
     PermitConflict findConflict() {
-        if (!state.hasOutstandingCommands()) {
+        if (state.getOutstandingDeviceCount() == 0) {
             return null;
         }
-        PermitConflict unproven = null;
         boolean includeEarthColor =
                 modes.isCheckedAnywhere(ReasonCode.EARTH_SPREAD) || modes.isCheckedAnywhere(ReasonCode.UNDEFINED_AREA);
-        int[] devices = whatIf.getPathSearch()
-                .runWithin(
-                        INFLUENCE_STEP_BUDGET,
-                        () -> Influence.findPermitDevices(whatIf, movement, includeEarthColor),
-                        () -> {
-                            search.spendBudget();
-                            return state.listOutstandingDevices();
-                        });
-        for (int device : devices) {
-            for (OutstandingCommand permit : state.getOutstanding(device)) {
-                Finding finding = permit.unprotected() ? null : findGainedViolation(permit);
-                if (finding != null && finding.witness().isProven()) {
-                    return new PermitConflict(permit, finding);
-                }
-                unproven = unproven == null && finding != null ? new PermitConflict(permit, finding) : unproven;
-                if (unproven != null && search.isBudgetSpent()) {
-                    return unproven;
-                }
+        int[] devices = Influence.findPermitDevices(whatIf, movement, includeEarthColor);
+        // Each exposed disconnector needs a search of its own, so the other rules of all permits come first.
+        PermitConflict conflict = searchCandidates(listCandidates(devices, false));
+        if (conflict != null && Finding.endsSearch(conflict.finding(), fullSearch)) {
+            return conflict;
+        }
+        PermitConflict loadingConflict = searchCandidates(listCandidates(devices, true));
+        return loadingConflict == null ? conflict : loadingConflict;
+    }
+
+    private @Nullable PermitConflict searchCandidates(List<Candidate> candidates) {
+        if (candidates.isEmpty()) {
+            return null;
+        }
+        // One proof suffices, so every candidate gets a short search before any gets a long one.
+        WitnessSearch shortSearch = fullSearch.withStepsPerSearch(SHORT_SEARCH_STEPS);
+        List<PermitConflict> undecided = new ArrayList<>();
+        for (Candidate candidate : candidates) {
+            PermitConflict conflict = searchConflict(candidate.permit(), candidate.rule(), shortSearch);
+            if (conflict != null && Finding.endsSearch(conflict.finding(), shortSearch)) {
+                return conflict;
             }
+            if (conflict != null) {
+                undecided.add(conflict);
+            }
+        }
+        PermitConflict unproven = null;
+        for (PermitConflict candidate : undecided) {
+            PermitConflict conflict =
+                    searchConflict(candidate.permit(), candidate.finding().rule(), fullSearch);
+            if (conflict != null && Finding.endsSearch(conflict.finding(), fullSearch)) {
+                return conflict;
+            }
+            unproven = unproven == null ? conflict : unproven;
         }
         return unproven;
     }
 
-    private @Nullable Finding findGainedViolation(OutstandingCommand outstanding) {
-        Movement permit = Movement.of(state.getModel(), outstanding.command());
-        Finding best = null;
-        for (ReasonCode rule : ApplicableRules.listRules(permit)) {
-            RuleMode mode = modes.getMode(rule, state.getModel(), permit.device());
-            if (mode == RuleMode.LOCKED || (mode == RuleMode.OVERRIDABLE && !rule.isSupplyRule())) {
-                if (search.isBudgetSpent()) {
-                    return Finding.selectStronger(best, new Finding(rule, Condition.of(true), Witness.UNPROVEN));
-                }
-                Finding finding = switch (rule) {
-                    case LOAD_INTERRUPTION, NETWORK_SPLIT ->
-                        Finding.searchAny(rule, List.of(createSupplyGain(permit, rule)), search);
-                    case UNDEFINED_AREA ->
-                        Finding.searchAny(rule, List.of(Condition.of(gainsUndefinedArea(permit))), search);
-                    default -> findHazardGain(permit, rule);
-                };
-                best = Finding.selectStronger(best, finding);
-                if (Finding.endsSearch(best, search)) {
-                    break;
+    /** Lists the rules of the permits on {@code devices}: either DISCONNECTOR_IN_TRAVEL, or all others. */
+    private List<Candidate> listCandidates(int[] devices, boolean selectsInTravel) {
+        List<Candidate> candidates = new ArrayList<>();
+        for (int device : devices) {
+            for (OutstandingCommand permit : state.getOutstanding(device)) {
+                int firstIndex = candidates.size();
+                for (ReasonCode rule : ApplicableRules.listRules(Movement.of(state.getModel(), permit.command()))) {
+                    if ((rule == ReasonCode.DISCONNECTOR_IN_TRAVEL) == selectsInTravel) {
+                        // In a silent area, a loss of synchronism is the easiest conflict to prove.
+                        candidates.add(
+                                rule == ReasonCode.UNSYNCHRONIZED_PARALLEL ? firstIndex : candidates.size(),
+                                new Candidate(permit, rule));
+                    }
                 }
             }
         }
-        return best;
+        return candidates;
+    }
+
+    private @Nullable PermitConflict searchConflict(
+            OutstandingCommand outstanding, ReasonCode rule, WitnessSearch search) {
+        Movement permit = Movement.of(state.getModel(), outstanding.command());
+        Finding finding =
+                !outstanding.unprotected() && canGainViolation(permit, rule) ? findGain(permit, rule, search) : null;
+        return finding == null ? null : new PermitConflict(outstanding, finding);
+    }
+
+    private boolean canGainViolation(Movement permit, ReasonCode rule) {
+        RuleMode mode = modes.getMode(rule, state.getModel(), permit.device());
+        return (mode == RuleMode.LOCKED || (mode == RuleMode.OVERRIDABLE && !rule.isSupplyRule()))
+                && influence.canCauseViolation(permit, rule);
+    }
+
+    private @Nullable Finding findGain(Movement permit, ReasonCode rule, WitnessSearch search) {
+        if (search.isBudgetSpent()) {
+            return new Finding(rule, Condition.of(true), Witness.UNPROVEN);
+        }
+        return switch (rule) {
+            case LOAD_INTERRUPTION, NETWORK_SPLIT ->
+                Finding.searchAny(rule, List.of(createSupplyGain(permit, rule, search)), search);
+            case UNDEFINED_AREA -> Finding.searchAny(rule, List.of(Condition.of(gainsUndefinedArea(permit))), search);
+            default -> findHazardGain(permit, rule, search);
+        };
     }
 
     /** In one world, {@code permit} violates {@code rule} with the device moved and not with it unmoved. */
-    private @Nullable Finding findHazardGain(Movement permit, ReasonCode rule) {
-        List<Condition> moved = listHazardViolations(permit, rule, movement.isClose());
-        List<Condition> unmoved = List.of();
+    private @Nullable Finding findHazardGain(Movement permit, ReasonCode rule, WitnessSearch search) {
+        HazardRules moved = createHazardRules(permit, movement.isClose());
+        HazardRules unmoved = createHazardRules(permit, !movement.isClose());
+        int[] devices = moved.listEndangeredDevices(rule);
+        List<Condition> unmovedSafety = List.of();
         Finding best = null;
-        for (int index = 0; index < moved.size() && !Finding.endsSearch(best, search); index++) {
-            Condition violation = moved.get(index);
-            if (!search.isRefutedByBounds(violation)) {
-                unmoved = unmoved.isEmpty() ? listHazardViolations(permit, rule, !movement.isClose()) : unmoved;
-                Condition gain = allOf(violation, not(anyOf(unmoved.toArray(Condition[]::new))));
-                Witness witness = search.findWitness(
-                        allOf(violation, not(unmoved.get(index))),
-                        unmoved.stream().map(Condition::not).toList());
-                best = Finding.selectStronger(best, witness == null ? null : new Finding(rule, gain, witness));
+        for (int index = 0; index < devices.length && !Finding.endsSearch(best, search); index++) {
+            if (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL && !influence.canCauseLoading(permit, devices[index])) {
+                continue;
+            }
+            Condition violation = moved.createViolation(rule, devices[index]);
+            if (!search.isRefutedByBounds(violation, BOUND_STEPS)) {
+                if (unmovedSafety.isEmpty()) {
+                    unmovedSafety = Arrays.stream(devices)
+                            .mapToObj(device -> not(unmoved.createViolation(rule, device)))
+                            .toList();
+                }
+                Witness witness = search.findWitness(allOf(violation, unmovedSafety.get(index)), unmovedSafety);
+                if (witness != null) {
+                    Condition gain = allOf(violation, allOf(unmovedSafety.toArray(Condition[]::new)));
+                    best = Finding.selectStronger(best, new Finding(rule, gain, witness));
+                }
             }
         }
         return best;
     }
 
-    private List<Condition> listHazardViolations(Movement permit, ReasonCode rule, boolean deviceClosed) {
+    private HazardRules createHazardRules(Movement permit, boolean deviceClosed) {
         // The possible graph follows the readings, so it keeps a device that is about to open.
         Overlay possible = Overlay.ALL_ACTIVE.withPosition(movement.device(), deviceClosed || !movement.isClose());
-        return new HazardRules(whatIf, permit, Overlay.EMPTY.withPosition(movement.device(), deviceClosed), possible)
-                .listViolations(rule);
+        return new HazardRules(whatIf, permit, Overlay.EMPTY.withPosition(movement.device(), deviceClosed), possible);
     }
 
-    private Condition createSupplyGain(Movement permit, ReasonCode rule) {
+    private Condition createSupplyGain(Movement permit, ReasonCode rule, WitnessSearch search) {
         Witness existing = search.findWitness(new SupplyRules(whatIf, permit, null).createViolation(rule));
         return existing != null && existing.isProven()
                 ? Condition.of(false)

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** The shortest path, in one world, from a device's terminals to the equipment that causes a violation. */
+/** A short path, in one world, from a device's terminals to the equipment that causes a violation. */
 final class EvidencePath {
     private final ContractedGraph graph;
     private final TopologyState state;
@@ -41,7 +41,7 @@ final class EvidencePath {
     }
 
     Evidence traceToDevice(int device) {
-        traceToNode(node -> node == model.getNode1(device) || node == model.getNode2(device));
+        traceToNode(false, node -> node == model.getNode1(device) || node == model.getNode2(device));
         return endAtPoint(device);
     }
 
@@ -52,14 +52,16 @@ final class EvidencePath {
     }
 
     Evidence traceToFeature(int features) {
-        int node = traceToNode(candidate -> (graph.getNodeFeatures(candidate) & features) != 0
-                || ((graph.getNodeFeatures(candidate) & Features.UNCERTAIN_SHUNT) != 0
-                        && findActiveShunt(candidate, features) != IdIndex.ABSENT));
+        int node = traceToNode(
+                features == Features.SOURCE,
+                candidate -> (graph.getNodeFeatures(candidate) & features) != 0
+                        || ((graph.getNodeFeatures(candidate) & Features.UNCERTAIN_SHUNT) != 0
+                                && findActiveShunt(candidate, features) != IdIndex.ABSENT));
         return endAtFeature(node, features);
     }
 
     Evidence traceToLoad(IntList loadNodes) {
-        return endAtFeature(traceToNode(new IntOpenHashSet(loadNodes)::contains), Features.LOAD);
+        return endAtFeature(traceToNode(false, new IntOpenHashSet(loadNodes)::contains), Features.LOAD);
     }
 
     private Evidence endAtFeature(int node, int features) {
@@ -95,8 +97,11 @@ final class EvidencePath {
         return endAtNode(node, ElementType.PORTABLE_EARTH, earthId, "portable earth " + earthId);
     }
 
-    private int traceToNode(IntPredicate isTarget) {
+    private int traceToNode(boolean seeksSource, IntPredicate isTarget) {
         NodeSearch search = NodeSearch.inView(graph.getWhatIf(), graph.getView(), world, startNodes);
+        if (seeksSource) {
+            search.setGuide(state.getSourceDistances());
+        }
         int node = search.findNode(isTarget);
         if (node != IdIndex.ABSENT) {
             for (int edge : search.getPathEdges()) {

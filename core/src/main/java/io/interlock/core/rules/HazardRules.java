@@ -23,13 +23,11 @@ import io.interlock.core.topology.View;
 import io.interlock.core.topology.search.ContractedGraph;
 import io.interlock.core.topology.search.NodeSearch;
 import io.interlock.core.topology.search.PossibleFeatures;
-import io.interlock.core.topology.search.Region;
 import io.interlock.core.topology.search.WhatIf;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The rules that are defined on one world, each as the condition under which a movement violates it. */
@@ -59,17 +57,21 @@ final class HazardRules {
 
     /** Lists the independent ways to violate {@code rule}, which must apply to the movement. */
     List<Condition> listViolations(ReasonCode rule) {
-        if (!movement.isEarthingSwitch() && hasHarmlessSide(rule)) {
-            return List.of();
-        }
-        if (rule != ReasonCode.DISCONNECTOR_IN_TRAVEL) {
-            return List.of(createViolation(rule));
-        }
         List<Condition> violations = new ArrayList<>();
-        for (int disconnector : findExposedDisconnectors()) {
-            violations.add(putsUnderLoad(disconnector));
+        for (int device : listEndangeredDevices(rule)) {
+            violations.add(createViolation(rule, device));
         }
         return violations;
+    }
+
+    /** Lists the devices at which {@code rule} may be violated: the moved one, or the disconnectors that it may load. */
+    int[] listEndangeredDevices(ReasonCode rule) {
+        if (!movement.isEarthingSwitch() && hasHarmlessSide(rule)) {
+            return IntArrays.EMPTY_ARRAY;
+        }
+        return rule == ReasonCode.DISCONNECTOR_IN_TRAVEL
+                ? Influence.findExposedDisconnectors(whatIf, movement)
+                : new int[] {movement.device()};
     }
 
     /** Most commands switch a dead end that lacks what {@code rule} needs on each side, so no condition is built. */
@@ -86,8 +88,10 @@ final class HazardRules {
                 && (PossibleFeatures.findForDeadEnd(whatIf.getGraph(view), movement.device()) & neededFeatures) == 0;
     }
 
-    private Condition createViolation(ReasonCode rule) {
+    /** {@code device} is one of {@link #listEndangeredDevices}. */
+    Condition createViolation(ReasonCode rule, int device) {
         return switch (rule) {
+            case DISCONNECTOR_IN_TRAVEL -> putsUnderLoad(device);
             case ENERGIZE_EARTHED -> movement.matchEitherSide(this::energizesEarth);
             case EARTH_ENERGIZED -> reachesHazard(before.graph(), VOLTAGE);
             case EARTH_NOT_ISOLATED ->
@@ -107,31 +111,18 @@ final class HazardRules {
 
     /** Lists the load nodes that no switch can separate from the earthed node. */
     IntList listBoundaryLoadNodes() {
-        IntList nodes = NodeSearch.overBranches(model, movement.node1()).listNodes();
+        IntList nodes =
+                NodeSearch.overBranches(whatIf.getState(), movement.node1()).listNodes();
         nodes.removeIf(node -> (whatIf.getState().getNodeFeatures(node) & LOAD) == 0);
         return nodes;
     }
 
     /** Returns the isolation view without the boundary loads, which have a rule of their own. */
     ContractedGraph createIsolationGraph() {
-        return whatIf.getMaskedGraph(View.ISOLATION, new IntOpenHashSet(listBoundaryLoadNodes()), LOAD);
+        return whatIf.getGraph(View.ISOLATION).withoutFeature(LOAD, new IntOpenHashSet(listBoundaryLoadNodes()));
     }
 
-    /** Returns a superset of the disconnectors for which {@link #putsUnderLoad} can hold. */
-    int[] findExposedDisconnectors() {
-        int[] disconnectors = Influence.findUnknownDisconnectors(whatIf, movement);
-        if (disconnectors.length == 0) {
-            return disconnectors;
-        }
-        IntSet beforeBreakers = new IntOpenHashSet(
-                Region.explore(whatIf.getGraph(View.WITHOUT_BREAKERS), movement.getTerminals(), region -> false)
-                        .getPoints());
-        return Arrays.stream(disconnectors)
-                .filter(device -> isInTravel(device) || beforeBreakers.contains(device))
-                .toArray();
-    }
-
-    Condition putsUnderLoad(int disconnector) {
+    private Condition putsUnderLoad(int disconnector) {
         Frame withoutBreakers = before.withView(View.WITHOUT_BREAKERS).withPosition(disconnector, true);
         return allOf(
                 isInTravel(disconnector)

@@ -10,18 +10,19 @@ import static io.interlock.core.topology.Features.SOURCE;
 
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.SwitchKind;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.topology.Overlay;
+import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;
 import io.interlock.core.topology.search.NodeSearch;
 import io.interlock.core.topology.search.Region;
 import io.interlock.core.topology.search.WhatIf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Finds the uncertain devices whose rules a movement can influence in some world, without looking at the others.
@@ -33,8 +34,15 @@ import java.util.stream.IntStream;
  * change could invalidate; see journal/conflicts.md.
  */
 final class Influence {
-    /** Beyond this, listing all unknown disconnectors is cheaper than exploring further. */
-    private static final long DISCONNECTOR_STEP_BUDGET = 30_000;
+    /** Beyond this, listing all disconnectors in travel is cheaper than exploring further. */
+    private static final long DISCONNECTOR_STEP_BUDGET = 1_000;
+
+    /** Once the exploration has cost this much for each outstanding permit, bounding the rules of all is cheaper. */
+    private static final long STEPS_PER_PERMIT = 50;
+
+    private static final long MIN_PERMIT_STEP_BUDGET = 4_000;
+    private static final long MAX_PERMIT_STEP_BUDGET = 30_000;
+    private static final int NEAREST_PERMIT_TERMINALS = 12;
 
     private final WhatIf whatIf;
     private final Movement movement;
@@ -49,24 +57,50 @@ final class Influence {
     /** Returns a superset of the devices whose outstanding commands can gain a violation from {@code movement}. */
     static int[] findPermitDevices(WhatIf whatIf, Movement movement, boolean includeEarthColor) {
         Influence influence = new Influence(whatIf, movement);
-        influence.addPermitRegions(includeEarthColor);
-        return influence.selectPoints(
-                point -> !whatIf.getState().getOutstanding(point).isEmpty());
+        long stepBudget = Math.clamp(
+                STEPS_PER_PERMIT * whatIf.getState().getOutstandingDeviceCount(),
+                MIN_PERMIT_STEP_BUDGET,
+                MAX_PERMIT_STEP_BUDGET);
+        if (!influence.exploreWithin(stepBudget, () -> influence.addPermitRegions(includeEarthColor))) {
+            influence.addNearestPermits();
+            influence.points.addAll(IntList.of(whatIf.getState().listOutstandingDevices()));
+        }
+        return influence.selectPoints(influence::hasPermit);
     }
 
-    /** Returns a superset of the disconnectors with an unknown reading that {@code movement} can put under load. */
-    static int[] findUnknownDisconnectors(WhatIf whatIf, Movement movement) {
+    /**
+     * Returns a superset of the disconnectors that {@code movement} can put under load, and that are in travel, or unknown
+     * and not behind a breaker.
+     */
+    static int[] findExposedDisconnectors(WhatIf whatIf, Movement movement) {
         Influence influence = new Influence(whatIf, movement);
+        influence.addRegion(View.WITHOUT_BREAKERS, movement.getTerminals(), region -> false);
+        TopologyState state = whatIf.getState();
+        int[] unknownInZone = influence.selectPoints(state::isUnknownDisconnector);
+        if (unknownInZone.length == 0 && !state.hasTravelingDevices()) {
+            return unknownInZone;
+        }
+        influence.points.clear();
+        if (!influence.exploreWithin(
+                DISCONNECTOR_STEP_BUDGET, () -> influence.addRegion(View.CONDUCTING, influence::isDominatedByAnchor))) {
+            influence.points.addElements(0, unknownInZone);
+            influence.points.addAll(state.listTravelingDevices());
+        }
+        IntSet zone = new IntOpenHashSet(unknownInZone);
+        return influence.selectPoints(point ->
+                state.isUnknownDisconnector(point) && (state.getReading(point).isInTravel() || zone.contains(point)));
+    }
+
+    /** Returns whether {@code exploration} finished within {@code stepBudget}. */
+    private boolean exploreWithin(long stepBudget, Runnable exploration) {
         return whatIf.getPathSearch()
                 .runWithin(
-                        DISCONNECTOR_STEP_BUDGET,
+                        stepBudget,
                         () -> {
-                            influence.addRegion(View.CONDUCTING, influence::isDominatedByAnchor);
-                            return influence.selectPoints(influence::isUnknownDisconnector);
+                            exploration.run();
+                            return true;
                         },
-                        () -> IntStream.range(0, whatIf.getModel().getSwitchCount())
-                                .filter(point -> point != movement.device() && influence.isUnknownDisconnector(point))
-                                .toArray());
+                        () -> false);
     }
 
     private void addPermitRegions(boolean includeEarthColor) {
@@ -91,26 +125,43 @@ final class Influence {
     /** Two rules look for a reported earth or an unknown disconnector that no breaker separates from a terminal. */
     private void addSwitchesUpToBreakers() {
         Region zone = Region.explore(whatIf.getGraph(View.WITHOUT_BREAKERS), movement.getTerminals(), region -> false);
-        if ((zone.getFeatures() & REPORTED_EARTH) == 0 && !zone.hasUnknownSwitch()) {
-            return;
+        if ((zone.getFeatures() & REPORTED_EARTH) != 0 || zone.hasUnknownDisconnector()) {
+            NodeSearch.inView(whatIf, View.WITHOUT_BREAKERS, Overlay.ALL_ACTIVE, movement.getTerminals())
+                    .listNodes()
+                    .forEach(node -> addSwitches(node, device -> true));
         }
+    }
+
+    /** The conflicts of the nearest permits are the cheapest to prove. */
+    private void addNearestPermits() {
+        int pointCount = points.size() + NEAREST_PERMIT_TERMINALS;
+        if (whatIf.getState().getOutstandingDeviceCount() > NEAREST_PERMIT_TERMINALS) {
+            NodeSearch.inView(whatIf, View.CONDUCTING, Overlay.ALL_ACTIVE, movement.getTerminals())
+                    .findNode(node -> {
+                        addSwitches(node, this::hasPermit);
+                        return points.size() >= pointCount;
+                    });
+        }
+    }
+
+    private void addSwitches(int node, IntPredicate filter) {
         Adjacency adjacency = whatIf.getModel().getAdjacency();
-        NodeSearch search =
-                NodeSearch.inView(whatIf, View.WITHOUT_BREAKERS, Overlay.ALL_ACTIVE, movement.getTerminals());
-        for (int node : search.listNodes().toIntArray()) {
-            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
-                if (adjacency.getKind(edge).isSwitch()) {
-                    points.add(adjacency.getElement(edge));
-                }
+        for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+            if (adjacency.getKind(edge).isSwitch() && filter.test(adjacency.getElement(edge))) {
+                points.add(adjacency.getElement(edge));
             }
         }
+    }
+
+    private boolean hasPermit(int point) {
+        return !whatIf.getState().getOutstanding(point).isEmpty();
     }
 
     /** Once an unknown disconnector loses its bypass, a close anywhere on its unsupplied sides can put it under load. */
     private void addInfeedsOfBypassedDisconnectors() {
         GridModel model = whatIf.getModel();
         IntArrayList terminals = new IntArrayList();
-        for (int disconnector : selectPoints(this::isUnknownDisconnector)) {
+        for (int disconnector : selectPoints(whatIf.getState()::isUnknownDisconnector)) {
             terminals.add(model.getNode1(disconnector));
             terminals.add(model.getNode2(disconnector));
         }
@@ -122,7 +173,7 @@ final class Influence {
     /** Returns whether no feature of the region can change a verdict for a device behind the anchor. */
     private boolean isDominatedByAnchor(Region region) {
         int newEarths = movement.isClose() ? EARTH | REPORTED_EARTH : 0;
-        if ((getFeatures(region) & (SOURCE | LIVE_SENSOR | newEarths)) == 0 && !region.hasUnknownSwitch()) {
+        if ((getFeatures(region) & (SOURCE | LIVE_SENSOR | newEarths)) == 0 && !region.hasUnknownDisconnector()) {
             return hasInAnchorIf(region, BRANCH, BRANCH | SOURCE) && hasInAnchorIf(region, LOAD, LOAD | SOURCE);
         }
         // On a side with a source, only a live sensor matters, and a reported earth if there is no live sensor.
@@ -151,12 +202,6 @@ final class Influence {
         Region region = Region.explore(whatIf.getGraph(view), startNodes, isAnchorValid);
         points.addAll(region.getPoints());
         regionFeatures |= region.getFeatures();
-    }
-
-    private boolean isUnknownDisconnector(int point) {
-        return whatIf.getModel().isSwitch(point)
-                && whatIf.getModel().getSwitchKind(point) == SwitchKind.DISCONNECTOR
-                && whatIf.getState().getReading(point).isUnknown();
     }
 
     /** Returns the matching points other than the moved device, nearest first. */

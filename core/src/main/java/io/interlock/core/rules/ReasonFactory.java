@@ -57,7 +57,7 @@ final class ReasonFactory {
         this.movement = movement;
         this.hazards = new HazardRules(whatIf, movement);
         this.texts = texts;
-        this.search = new WitnessSearch(whatIf.getPathSearch(), STEP_BUDGET / 2, STEP_BUDGET);
+        this.search = new WitnessSearch(whatIf, STEP_BUDGET / 2, STEP_BUDGET);
     }
 
     Reason explainViolation(Finding finding, RuleMode mode) {
@@ -197,9 +197,10 @@ final class ReasonFactory {
     }
 
     private Evidence traceLoadedDisconnector(EvidencePath path, Witness witness) {
-        for (int disconnector : hazards.findExposedDisconnectors()) {
+        for (int disconnector : hazards.listEndangeredDevices(ReasonCode.DISCONNECTOR_IN_TRAVEL)) {
             if (search.findWitnessAssuming(
-                            hazards.putsUnderLoad(disconnector), witness.isProven() ? witness : Overlay.EMPTY)
+                            hazards.createViolation(ReasonCode.DISCONNECTOR_IN_TRAVEL, disconnector),
+                            witness.isProven() ? witness : Overlay.EMPTY)
                     != null) {
                 return path.traceToDevice(disconnector);
             }

@@ -3,15 +3,19 @@ package io.interlock.core.state;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
+import io.interlock.core.rules.CommandChecker;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.rules.RuleMode;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.topology.SectionSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -59,10 +63,29 @@ public final class DecisionVerifier {
                     new DecisionContext(predecessor, ArchiveLookup.EMPTY, entry.logTimeMs(), entry.wallTimeMs());
             Summary expected = summarizeAnswer(RequestRouter.answerRequest(context, submission));
             Summary actual = summarizeAnswer(logged);
-            return expected.equals(actual) ? null : subject + " is " + actual + ", expected " + expected;
+            return expected.equals(actual) || isRefusalOfWeakerSearch(decision, actual, expected)
+                    ? null
+                    : subject + " is " + actual + ", expected " + expected;
         } catch (RejectedException e) {
             return subject + " should have been rejected: " + e.getMessage();
         }
+    }
+
+    /**
+     * A version with a weaker search refuses what it cannot decide, and version 1.0 omits an undecided conflict beside a
+     * locked reason. Neither lets a device move.
+     */
+    private static boolean isRefusalOfWeakerSearch(Decision decision, Summary actual, Summary expected) {
+        Set<ReasonCode> withConflict = new TreeSet<>(actual.reasons());
+        withConflict.add(ReasonCode.PERMIT_CONFLICT);
+        return actual.outcome() == Outcome.REFUSED
+                && actual.networkVersion() == expected.networkVersion()
+                && actual.delivery() == null
+                && (actual.permit() == null || actual.permit().state() == PermitState.VOIDED)
+                && (decision.reasons().stream().anyMatch(CommandChecker::isUndecided)
+                        || (withConflict.equals(expected.reasons())
+                                && Objects.equals(actual.permit(), expected.permit())
+                                && decision.reasons().stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED)));
     }
 
     private static Summary summarizeAnswer(EntryContent.Answer answer) {

@@ -77,7 +77,10 @@ final class EarthedNodes {
     }
 
     private static IntArrayList takeNodes(BitSet nodes) {
-        IntArrayList list = IntArrayList.toList(nodes.stream());
+        IntArrayList list = new IntArrayList();
+        for (int node = nodes.nextSetBit(0); node >= 0; node = nodes.nextSetBit(node + 1)) {
+            list.add(node);
+        }
         nodes.clear();
         return list;
     }

@@ -18,6 +18,11 @@ public interface Overlay {
     /** Returns the assumed state of {@code point}, or UNCERTAIN if this overlay makes no assumption. */
     PointState getState(int point);
 
+    /** Returns this overlay without the positions that {@link #withPosition} has added. */
+    default Overlay getUnforcedBase() {
+        return this instanceof Forced forced ? forced.base().getUnforcedBase() : this;
+    }
+
     default Overlay withPosition(int device, boolean closed) {
         return new Forced(device, PointState.of(closed), this);
     }

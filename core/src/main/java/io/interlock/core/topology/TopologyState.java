@@ -5,19 +5,22 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything about the network that a verdict depends on: readings, outstanding commands, portable earths and sensors
  * out of service.
  *
- * <p>An update costs O(1): it only invalidates caches, which are pure functions of the logical state and are refilled
- * by reads. An instance is therefore not thread-safe even for reading; give each thread its own {@link #copy}.
+ * <p>An update costs O(1): it only invalidates caches, which reads refill and on which no result
+ * depends. An instance is therefore not thread-safe even for reading; give each thread its own {@link #copy}.
  */
 public final class TopologyState {
     private static final Reading[] READINGS = Reading.values();
@@ -32,11 +35,20 @@ public final class TopologyState {
     private final Int2ObjectOpenHashMap<List<String>> portableEarthsByNode;
 
     private final byte[] pointStates;
+    private final BitSet travelingDevices;
     private final byte[] nodeFeatures;
     private final int modelFeatures;
-    private final StationSummaries summaries;
+    private final SourceDistances sourceDistances;
+    private final BitSet uncertainPoints;
+    private final ChangeLog changes = new ChangeLog();
+    private final @Nullable ViewCache[] viewCaches = new ViewCache[View.values().length];
     private final EarthedNodes certainlyEarthed;
     private final EarthedNodes possiblyEarthed;
+    /** The number of earthing switches that read CLOSED. */
+    private int reportedEarthCount;
+
+    private int uncertainPointCount;
+    private @Nullable NodeMap nodeMap;
 
     /** Creates a state in which no point has reported. */
     public TopologyState(GridModel model) {
@@ -45,6 +57,7 @@ public final class TopologyState {
         readings = new byte[model.getPoints().size()];
         Arrays.fill(readings, (byte) Reading.NEVER_REPORTED.ordinal());
         outOfServiceSensors = new BitSet();
+        travelingDevices = new BitSet();
         outstandingByDevice = new Int2ObjectOpenHashMap<>();
         portableEarthsByNode = new Int2ObjectOpenHashMap<>();
         pointStates = new byte[readings.length];
@@ -54,7 +67,10 @@ public final class TopologyState {
                 .anyMatch(device -> device.kind() == SwitchKind.EARTHING_SWITCH);
         boolean hasSensor = readings.length > model.getSwitchCount();
         modelFeatures = ~((hasEarthingSwitch ? 0 : CLOSED_EARTH) | (hasSensor ? 0 : Features.LIVE_SENSOR));
-        summaries = new StationSummaries(model.getStations().size());
+        sourceDistances = new SourceDistances(model);
+        uncertainPointCount = readings.length;
+        uncertainPoints = new BitSet();
+        uncertainPoints.set(0, uncertainPointCount);
         certainlyEarthed = new EarthedNodes(Certainty.CERTAIN);
         possiblyEarthed = new EarthedNodes(Certainty.POSSIBLE);
         for (int node = 0; node < nodeFeatures.length; node++) {
@@ -70,9 +86,13 @@ public final class TopologyState {
         outstandingByDevice = original.outstandingByDevice.clone();
         portableEarthsByNode = original.portableEarthsByNode.clone();
         pointStates = original.pointStates.clone();
+        travelingDevices = (BitSet) original.travelingDevices.clone();
+        reportedEarthCount = original.reportedEarthCount;
         nodeFeatures = original.nodeFeatures.clone();
         modelFeatures = original.modelFeatures;
-        summaries = new StationSummaries(original.summaries);
+        sourceDistances = original.sourceDistances;
+        uncertainPointCount = original.uncertainPointCount;
+        uncertainPoints = (BitSet) original.uncertainPoints.clone();
         certainlyEarthed = original.certainlyEarthed.copy();
         possiblyEarthed = original.possiblyEarthed.copy();
     }
@@ -90,8 +110,30 @@ public final class TopologyState {
     }
 
     public void setReading(int point, Reading reading) {
+        Reading previous = getReading(point);
         readings[point] = (byte) reading.ordinal();
+        if (reading.isInTravel() != previous.isInTravel()) {
+            travelingDevices.flip(point);
+        }
+        if ((reading == Reading.CLOSED) != (previous == Reading.CLOSED) && model.getNode2(point) == IdIndex.ABSENT) {
+            reportedEarthCount += reading == Reading.CLOSED ? 1 : -1;
+        }
         updatePointState(point);
+    }
+
+    public boolean isUnknownDisconnector(int point) {
+        return getReading(point).isUnknown()
+                && model.isSwitch(point)
+                && model.getSwitchKind(point) == SwitchKind.DISCONNECTOR;
+    }
+
+    public boolean hasTravelingDevices() {
+        return !travelingDevices.isEmpty();
+    }
+
+    /** Returns the switches whose reading is {@link Reading#isInTravel}, in ascending order. */
+    public IntList listTravelingDevices() {
+        return IntArrayList.toList(travelingDevices.stream());
     }
 
     /** Returns the outstanding commands of {@code device}, ordered by permit id. */
@@ -99,8 +141,8 @@ public final class TopologyState {
         return outstandingByDevice.getOrDefault(device, List.of());
     }
 
-    public boolean hasOutstandingCommands() {
-        return !outstandingByDevice.isEmpty();
+    public int getOutstandingDeviceCount() {
+        return outstandingByDevice.size();
     }
 
     /** Returns the devices that have an outstanding command, in ascending order. */
@@ -168,9 +210,14 @@ public final class TopologyState {
 
     /** Returns whether {@code edge} conducts in {@code view}, with {@code uncertainDevice} counted as uncertain. */
     public PointState getEdgeState(int edge, View view, int uncertainDevice) {
-        PointState fixedState = view.getFixedState(adjacency.getKind(edge));
+        PointState fixedState = view.getFixedState(adjacency.getKindOrdinal(edge));
         int element = adjacency.getElement(edge);
         return fixedState != PointState.UNCERTAIN || element == uncertainDevice ? fixedState : getPointState(element);
+    }
+
+    /** Returns whether {@link #getEdgeState} is ACTIVE. */
+    public boolean isEdgeActive(int edge, View view, int uncertainDevice) {
+        return getEdgeState(edge, view, uncertainDevice) == PointState.ACTIVE;
     }
 
     /** Returns the {@link Features} that {@code node} has in every world. */
@@ -178,8 +225,14 @@ public final class TopologyState {
         return Byte.toUnsignedInt(nodeFeatures[node]);
     }
 
-    /** As {@link #getNodeFeatures}, with {@code uncertainDevice} counted as uncertain. */
-    public int computeNodeFeatures(int node, int uncertainDevice) {
+    /** As {@link #getNodeFeatures(int)}, with {@code uncertainDevice} counted as uncertain. */
+    public int getNodeFeatures(int node, int uncertainDevice) {
+        return uncertainDevice != IdIndex.ABSENT && node == model.getNode1(uncertainDevice)
+                ? computeNodeFeatures(node, uncertainDevice)
+                : getNodeFeatures(node);
+    }
+
+    private int computeNodeFeatures(int node, int uncertainDevice) {
         int features = getNodeFeatures(node) & ~(CLOSED_EARTH | Features.LIVE_SENSOR | Features.UNCERTAIN_SHUNT);
         IntList points = model.getShuntPoints(node);
         for (int index = 0; index < points.size(); index++) {
@@ -214,11 +267,41 @@ public final class TopologyState {
 
     /** Returns a superset of the {@link Features} that exist anywhere, so that a search for others can be skipped. */
     public int getAvailableFeatures() {
-        return portableEarthsByNode.isEmpty() ? modelFeatures : modelFeatures | CLOSED_EARTH;
+        if (!portableEarthsByNode.isEmpty()) {
+            return modelFeatures | CLOSED_EARTH;
+        }
+        return reportedEarthCount == 0 ? modelFeatures & ~Features.REPORTED_EARTH : modelFeatures;
     }
 
-    public StationSummary getSummary(int station, View view) {
-        return summaries.getSummary(this, station, view);
+    public void forEachUncertainPoint(IntConsumer action) {
+        for (int point = uncertainPoints.nextSetBit(0); point >= 0; point = uncertainPoints.nextSetBit(point + 1)) {
+            action.accept(point);
+        }
+    }
+
+    /** Returns the cost of {@link #forEachUncertainPoint}, in visited points. */
+    public int estimateUncertainPointScan() {
+        return uncertainPointCount + readings.length / Long.SIZE;
+    }
+
+    public SourceDistances getSourceDistances() {
+        return sourceDistances;
+    }
+
+    public ViewCache getViewCache(View view) {
+        ViewCache cache = viewCaches[view.ordinal()];
+        if (cache == null) {
+            cache = new ViewCache(this, view, changes);
+            viewCaches[view.ordinal()] = cache;
+        }
+        return cache;
+    }
+
+    /** Returns an empty map that is valid until the next call. */
+    public NodeMap getClearedNodeMap() {
+        nodeMap = nodeMap == null ? new NodeMap(nodeFeatures.length) : nodeMap;
+        nodeMap.clearValues();
+        return nodeMap;
     }
 
     /** Returns false only if {@code node} reaches no earth in {@code graph} without crossing a transformer. */
@@ -234,14 +317,17 @@ public final class TopologyState {
         if (state == getPointState(point)) {
             return;
         }
+        if (state == PointState.UNCERTAIN || getPointState(point) == PointState.UNCERTAIN) {
+            uncertainPoints.flip(point);
+            uncertainPointCount += state == PointState.UNCERTAIN ? 1 : -1;
+        }
         pointStates[point] = (byte) state.ordinal();
         int node1 = model.getNode1(point);
         int node2 = model.getNode2(point);
         if (node2 == IdIndex.ABSENT) {
             updateNodeFeatures(node1);
         } else {
-            summaries.invalidateStation(model.getNodeStation(node1));
-            summaries.invalidateStation(model.getNodeStation(node2));
+            changes.addNode(node1);
             certainlyEarthed.invalidateEdge(node1, node2);
             possiblyEarthed.invalidateEdge(node1, node2);
         }
@@ -254,7 +340,7 @@ public final class TopologyState {
             possiblyEarthed.invalidateNode(node);
         }
         nodeFeatures[node] = (byte) features;
-        summaries.invalidateStation(model.getNodeStation(node));
+        changes.addNode(node);
     }
 
     private List<OutstandingCommand> copyOtherCommands(int device, String permitId) {

@@ -28,11 +28,16 @@ public enum View {
 
     /** Returns the state that all edges of {@code kind} have in this view, or UNCERTAIN if each follows its switch. */
     public PointState getFixedState(EdgeKind kind) {
-        if ((blockedKinds & (1 << kind.ordinal())) != 0) {
+        return getFixedState(kind.ordinal());
+    }
+
+    PointState getFixedState(int kindOrdinal) {
+        if ((blockedKinds & (1 << kindOrdinal)) != 0) {
             return PointState.INACTIVE;
         }
-        boolean followsSwitch = kind == EdgeKind.ISOLATOR || (kind == EdgeKind.BREAKER && this != ISOLATION);
-        return followsSwitch ? PointState.UNCERTAIN : PointState.ACTIVE;
+        int switchedKinds =
+                (1 << EdgeKind.ISOLATOR.ordinal()) | (this == ISOLATION ? 0 : 1 << EdgeKind.BREAKER.ordinal());
+        return (switchedKinds & (1 << kindOrdinal)) != 0 ? PointState.UNCERTAIN : PointState.ACTIVE;
     }
 
     /** Returns whether components of this view typically span many stations. */

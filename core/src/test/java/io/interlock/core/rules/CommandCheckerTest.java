@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.Reason.Conflict;
 import io.interlock.core.rules.Reason.PathElement;
@@ -199,19 +198,6 @@ class CommandCheckerTest {
         assertThatThrownBy(() ->
                         new RuleModes(Map.of(), Map.of("Z", Map.of()), Map.of()).validateScopes(scenario.getModel()))
                 .hasMessage("station 'Z' is not in the model");
-    }
-
-    @Test
-    void opensABreakerInASilentGridUnlessAPermitCannotBeProtected() {
-        scenario = new Scenario(GridGenerator.generate(420, 1));
-        for (int point = 0; point < scenario.getModel().getPoints().size(); point++) {
-            scenario.getState().setReading(point, Reading.STALE);
-        }
-        assertCodes(openDevice("S1.132.L1.Q0"));
-        scenario.addPermit(openDevice("S2.132.L1.Q0"));
-        assertCodes(openDevice("S1.132.L1.Q0"));
-        scenario.addPermit(closeDevice("S2.132.L2.Q0"));
-        assertCodes(openDevice("S1.132.L1.Q0"), ReasonCode.PERMIT_CONFLICT);
     }
 
     private Command toCommand(TestCommand command) {

@@ -12,7 +12,6 @@ import io.interlock.core.topology.ColorChange;
 import io.interlock.core.topology.Coloring;
 import io.interlock.core.topology.TopologyState;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,13 +52,17 @@ class EvaluatorPropertyTest {
             Scenario scenario = testCase.scenario();
             Verdict bounded = new CommandChecker(scenario.getState(), scenario.getModes(), ReadingAges.UNAVAILABLE, 0)
                     .checkCommand(testCase.command().toCommand(testCase.getModel()));
-            Set<ReasonCode> expected = new HashSet<>(testCase.oracle().checkCommand(testCase.command()));
-            if (bounded.reasons().stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED)) {
-                // A command that is refused for good lists a conflict only if it is proven.
-                expected.remove(ReasonCode.PERMIT_CONFLICT);
-            }
-            assertThat(getCodes(bounded)).containsAll(expected);
+            assertThat(getCodes(bounded)).containsAll(testCase.oracle().checkCommand(testCase.command()));
         });
+    }
+
+    /** In this network, a command that a locked rule refuses also has a conflict that is costly to prove. */
+    @Test
+    void reportsACostlyConflictBesideALockedRule() {
+        forEachCase(
+                LongStream.of(40_867),
+                testCase -> assertThat(getCodes(testCase.verdict()))
+                        .isEqualTo(testCase.oracle().checkCommand(testCase.command())));
     }
 
     @Test
@@ -161,7 +164,11 @@ class EvaluatorPropertyTest {
     }
 
     private static void forEachCase(long seedCount, Consumer<Case> check) {
-        LongStream.range(0, seedCount).parallel().forEach(seed -> {
+        forEachCase(LongStream.range(0, seedCount), check);
+    }
+
+    private static void forEachCase(LongStream seeds, Consumer<Case> check) {
+        seeds.parallel().forEach(seed -> {
             RandomScenario generator = new RandomScenario(seed);
             Scenario scenario = generator.getScenario();
             Oracle oracle = new Oracle(scenario);

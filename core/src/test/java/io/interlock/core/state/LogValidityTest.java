@@ -9,10 +9,13 @@ import static io.interlock.core.state.StateFixtures.assertRejected;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.TagKind;
+import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -51,6 +54,52 @@ class LogValidityTest {
         LogEntry conflicting =
                 new LogEntry(entry.term(), other.getState().getVersion(), entry.logTimeMs(), 0, entry.content());
         assertThat(DecisionVerifier.findMismatch(other.getState(), conflicting)).contains("UNSYNCHRONIZED_PARALLEL");
+    }
+
+    @Test
+    void acceptsOnlyTheRefusalsThatAWeakerSearchExplains() {
+        interlock.requestPermit("bob", "tie2", CLOSE);
+        InterlockState predecessor = interlock.getState().copy();
+        List<Reason> reasons = interlock.requestPermit("alice", "tie1", CLOSE).reasons();
+        assertThat(reasons)
+                .extracting(Reason::code)
+                .containsExactly(ReasonCode.UNSYNCHRONIZED_PARALLEL, ReasonCode.PERMIT_CONFLICT);
+        assertThat(verifyAsRefusal(predecessor, reasons.getFirst())).isNull();
+        assertThat(verifyAsRefusal(predecessor, reasons.getLast())).isNotNull();
+
+        predecessor = interlock.getState().copy();
+        assertThat(interlock.requestPermit("alice", "c.Q0", CLOSE).reasons()).isEmpty();
+        Reason undecided = Reason.of(
+                ReasonCode.PERMIT_CONFLICT, "Cannot close: too many positions are uncertain to prove it safe.");
+        assertThat(verifyAsRefusal(predecessor, undecided)).isNull();
+        assertThat(verifyAsRefusal(predecessor, reasons.getFirst())).isNotNull();
+    }
+
+    /** Verifies the last decision with its result replaced by a refusal for {@code reason}. */
+    private String verifyAsRefusal(InterlockState predecessor, Reason reason) {
+        LogEntry entry = interlock.getLastEntry();
+        Receipt receipt = ((EntryContent.Answer) entry.content()).receipt();
+        Decision decision = (Decision) receipt.reply();
+        Decision refusal = new Decision(
+                decision.decisionId(),
+                Outcome.REFUSED,
+                decision.networkVersion(),
+                null,
+                List.of(reason),
+                List.of(),
+                false,
+                decision.wallTimeMs(),
+                decision.user(),
+                decision.requestId(),
+                decision.station(),
+                decision.device(),
+                decision.action(),
+                false,
+                null);
+        EntryContent answer = new EntryContent.Answer(new Receipt(receipt.submission(), refusal), null);
+        return DecisionVerifier.findMismatch(
+                predecessor,
+                new LogEntry(entry.term(), entry.predecessorVersion(), entry.logTimeMs(), entry.wallTimeMs(), answer));
     }
 
     @Test

@@ -113,7 +113,8 @@ public final class Demo {
     private void showOpeningException() {
         narrator.startScene("The one exception: opening a breaker");
         narrator.printText(
-                "Nothing can be closed at the lagging station, but unknown readings never block an opening.");
+                "Nothing can be closed at the lagging station. A breaker there can still be opened, unless that could"
+                        + " endanger another outstanding permit.");
         actions.expectRefusal(CLOSE, "S3.132.L1.Q0", ReasonCode.POSITION_UNKNOWN);
         String breaker = actions.findBreaker(LAGGING_STATION + ".132.T", List.of());
         String permitId = actions.dispatchCommand(OPEN, breaker, null);

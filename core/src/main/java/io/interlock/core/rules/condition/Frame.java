@@ -11,7 +11,6 @@ import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.View;
 import io.interlock.core.topology.search.Avoidance;
 import io.interlock.core.topology.search.ContractedGraph;
-import it.unimi.dsi.fastutil.ints.IntList;
 
 /** A view of a world with some positions forced, such as "before the command". It creates the atoms of conditions. */
 public record Frame(ContractedGraph graph, Overlay overlay) {
@@ -73,8 +72,6 @@ public record Frame(ContractedGraph graph, Overlay overlay) {
 
     /** {@code node} reaches one of {@code features} and is not connected to {@code otherNode}. */
     public Condition reachesSeparately(int node, int features, int otherNode) {
-        return allOf(
-                not(connects(node, otherNode)),
-                reaches(node, features, new Avoidance(Features.NONE, IntList.of(otherNode))));
+        return allOf(not(connects(node, otherNode)), reaches(node, features, Avoidance.ofNode(otherNode)));
     }
 }

@@ -2,32 +2,47 @@ package io.interlock.core.rules.condition;
 
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.search.PathSearch;
+import io.interlock.core.topology.search.WhatIf;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether some world satisfies a {@link Condition}, in up to three stages: the bounds from the certain and the
- * possible graph, which decide almost all conditions; a short run of the {@link PathBuilder}; and a {@link CaseAnalysis}.
+ * possible graph, which decide almost all conditions; a short run of the {@link PathBuilder}; and an {@link ExactSearch}.
  *
  * <p>Work is limited. A condition that is not refuted within the limits counts as satisfiable, which errs toward
  * refusal. The limits count graph steps, not time, so that all replicas agree.
  */
 public final class WitnessSearch {
-    private static final int FIRST_ATTEMPT_DIVISOR = 200;
-    private static final int CASE_DIVISOR = 10;
+    private static final int FIRST_ATTEMPT_STEPS = 500;
 
+    /** Aborts even the first evaluations, which can scan large boundaries that the exact search does not need. */
+    private static final int FIRST_ATTEMPT_DIVISOR = 100;
+
+    /** A few bays. With whole stations the circuits are exact sooner, but much harder to solve. */
+    private static final int INITIAL_PART_SIZE = 64;
+
+    private final WhatIf whatIf;
+    private final ExactSearch exactSearch;
     private final PathSearch pathSearch;
     private final PathBuilder pathBuilder;
     private final long stepsPerSearch;
-    private long stepLimit;
+    private final long stepLimit;
 
-    /** {@code totalSteps} counts all work of {@code pathSearch} from now on, not only that of this instance. */
-    public WitnessSearch(PathSearch pathSearch, long stepsPerSearch, long totalSteps) {
-        this.pathSearch = pathSearch;
+    /** {@code totalSteps} counts all work on {@code whatIf} from now on, not only that of this instance. */
+    public WitnessSearch(WhatIf whatIf, long stepsPerSearch, long totalSteps) {
+        this.whatIf = whatIf;
+        this.pathSearch = whatIf.getPathSearch();
+        this.exactSearch = new ExactSearch(whatIf, INITIAL_PART_SIZE, this::isSatisfied);
         this.pathBuilder = new PathBuilder(pathSearch);
         this.stepsPerSearch = stepsPerSearch;
         this.stepLimit = pathSearch.getStepCount() + totalSteps;
+    }
+
+    /** Returns a search with at most {@code maxSteps} for each condition, and the same total limit. */
+    public WitnessSearch withStepsPerSearch(long maxSteps) {
+        return new WitnessSearch(whatIf, Math.min(stepsPerSearch, maxSteps), stepLimit - pathSearch.getStepCount());
     }
 
     /** Returns a world that satisfies {@code condition}, or null if there is none. */
@@ -37,32 +52,27 @@ public final class WitnessSearch {
 
     /** Also requires all {@code sideConditions}, which are not split into cases and are consulted only when violated. */
     public @Nullable Witness findWitness(Condition condition, List<Condition> sideConditions) {
-        long firstBudget = stepsPerSearch / FIRST_ATTEMPT_DIVISOR;
-        long caseBudget = stepsPerSearch / CASE_DIVISOR;
-        Witness witness = runLimited(() -> buildPaths(condition, sideConditions, firstBudget));
+        if (stepsPerSearch == 0) {
+            return runLimited(Long.MAX_VALUE, () -> buildPaths(condition, sideConditions, 0));
+        }
+        Witness witness = runLimited(
+                stepsPerSearch / FIRST_ATTEMPT_DIVISOR,
+                () -> buildPaths(condition, sideConditions, FIRST_ATTEMPT_STEPS));
         if (witness == null || witness.isProven()) {
             return witness;
         }
-        CaseAnalysis analysis = new CaseAnalysis(
-                pathSearch,
-                pathSearch.getStepCount() + stepsPerSearch,
-                singleCase -> buildPaths(singleCase, sideConditions, caseBudget));
-        Witness result = runLimited(() -> analysis.findWitness(condition));
+        Witness result = runLimited(stepsPerSearch, () -> exactSearch.findWitness(condition, sideConditions));
         return result == null || result.isProven() ? result : witness;
     }
 
-    /** Searches, without a case analysis, among the worlds that agree with {@code assumptions}. */
+    /** Searches, with the first two stages, among the worlds that agree with {@code assumptions}. */
     public @Nullable Witness findWitnessAssuming(Condition condition, Overlay assumptions) {
-        return runLimited(() -> pathBuilder.buildPaths(condition, assumptions, stepsPerSearch));
+        return runLimited(Long.MAX_VALUE, () -> pathBuilder.buildPaths(condition, assumptions, stepsPerSearch));
     }
 
-    /** Returns whether the certain and possible graphs alone refute {@code condition}. */
-    public boolean isRefutedByBounds(Condition condition) {
-        return runLimited(() -> pathBuilder.buildPaths(condition, Overlay.EMPTY, 0)) == null;
-    }
-
-    public void spendBudget() {
-        stepLimit = 0;
+    /** Returns whether the certain and possible graphs alone refute {@code condition} within {@code stepBudget}. */
+    public boolean isRefutedByBounds(Condition condition, long stepBudget) {
+        return runLimited(stepBudget, () -> pathBuilder.buildPaths(condition, Overlay.EMPTY, 0)) == null;
     }
 
     public boolean isBudgetSpent() {
@@ -73,15 +83,20 @@ public final class WitnessSearch {
         Witness witness = pathBuilder.buildPaths(condition, Overlay.EMPTY, stepBudget);
         if (witness != null && witness.isProven()) {
             for (Condition sideCondition : sideConditions) {
-                if (pathBuilder.buildPaths(sideCondition, witness, 0) == null) {
-                    return buildPaths(Condition.allOf(sideCondition, condition), sideConditions, stepBudget);
+                if (!isSatisfied(sideCondition, witness)) {
+                    return new Witness(witness.activePoints(), false);
                 }
             }
         }
         return witness;
     }
 
-    private @Nullable Witness runLimited(Supplier<@Nullable Witness> search) {
-        return pathSearch.runWithin(stepLimit - pathSearch.getStepCount(), search, () -> Witness.UNPROVEN);
+    private boolean isSatisfied(Condition condition, Witness world) {
+        return pathBuilder.buildPaths(condition, world, 0) != null;
+    }
+
+    private @Nullable Witness runLimited(long stepBudget, Supplier<@Nullable Witness> search) {
+        return pathSearch.runWithin(
+                Math.min(stepBudget, stepLimit - pathSearch.getStepCount()), search, () -> Witness.UNPROVEN);
     }
 }

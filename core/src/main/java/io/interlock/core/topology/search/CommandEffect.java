@@ -59,7 +59,7 @@ public final class CommandEffect {
         before = new LocalColoring(
                 whatIf.getGraph(View.CONDUCTING), Overlay.EMPTY.withPosition(device, !command.isClose()));
         after = new LocalColoring(
-                whatIf.getMaskedGraph(View.CONDUCTING, explainedSensorNodes, Features.LIVE_SENSOR),
+                whatIf.getGraph(View.CONDUCTING).withoutFeature(Features.LIVE_SENSOR, explainedSensorNodes),
                 Overlay.EMPTY.withPosition(device, command.isClose()));
         if (canChangeVoltage) {
             addVoltageChanges(terminals[0]);
@@ -176,6 +176,10 @@ public final class CommandEffect {
             if (!reachesEarth(terminals[0], graph)) {
                 changedNodes.addAll(listNodesShowingEarth(terminals[0], graph));
             }
+            return;
+        }
+        if (!whatIf.getState().mayReachEarth(terminals[0], graph)
+                && !whatIf.getState().mayReachEarth(terminals[1], graph)) {
             return;
         }
         int smaller = whatIf.getPathSearch()

@@ -1,21 +1,29 @@
 package io.interlock.core.topology.search;
 
 import io.interlock.core.topology.Features;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The explored part of a connected component of the certain graph: a suspended breadth-first search, and a union-find
- * element that is merged when two searches meet. Its vertices form linked lists in {@link ContractedGraph}.
+ * The explored part of a connected component of the certain graph: a suspended search, and a union-find
+ * element that is merged when two searches meet. Its nodes form linked lists in the {@link ComponentFinder}. How far it
+ * is explored depends on caches, so results may use its size and features only once it is complete.
  */
 final class Component {
     static final int END_OF_LIST = -1;
+
+    /** The index in the {@link ComponentFinder}. */
+    final int index;
+    /** The node from which the search started. */
+    final int startNode;
 
     @Nullable
     Component mergedInto;
 
     int features;
-    int vertexCount;
+    int nodeCount;
+    /** A lower bound on the final {@link #nodeCount}, from another search. */
+    int minNodeCount;
+
     int pendingHead = END_OF_LIST;
     int pendingTail = END_OF_LIST;
     int expandedHead = END_OF_LIST;
@@ -24,17 +32,24 @@ final class Component {
     int visitMark;
     /** The result for the path by which that search arrived. */
     int visitResult;
-    /** Pairs of an uncertain point and the node behind it (absent for a shunt point). Cached once complete. */
-    @Nullable
-    IntArrayList boundary;
+    /** Ascending pairs of an uncertain point and the node behind it (absent for a shunt point). Cached once complete. */
+    int @Nullable [] boundary;
     /** The boundary without switches that have both terminals in this component. */
-    @Nullable
-    IntArrayList outerBoundary;
+    int @Nullable [] outerBoundary;
 
     /** A superset of the features of the whole possible component; see {@link PossibleFeatures}. */
     int possibleFeatures = Features.ALL;
 
     boolean hasPossibleFeatures;
+
+    Component(int index, int startNode) {
+        this.index = index;
+        this.startNode = startNode;
+    }
+
+    int getSizeBound() {
+        return Math.max(nodeCount, minNodeCount);
+    }
 
     boolean isComplete() {
         return pendingHead == END_OF_LIST;

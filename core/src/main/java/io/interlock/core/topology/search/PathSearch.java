@@ -59,20 +59,29 @@ public final class PathSearch {
     public void countSteps(int count) {
         stepCount += count;
         if (stepCount > stepLimit) {
+            // The caller counts before it works, so the steps beyond the limit are not taken.
+            stepCount = Math.max(stepCount - count, stepLimit);
             throw new StepLimitException();
         }
     }
 
-    /** Returns the result of {@code searches}, or that of {@code fallback} once they exceed {@code stepBudget}. */
+    /**
+     * Returns the result of {@code searches}, or that of {@code fallback} once they exceed {@code stepBudget}. The limit of
+     * an enclosing call still applies, and aborts that call.
+     */
     public <T extends @Nullable Object> T runWithin(long stepBudget, Supplier<T> searches, Supplier<T> fallback) {
-        stepLimit = stepCount + stepBudget;
+        long outerLimit = stepLimit;
+        stepLimit = Math.min(outerLimit, stepCount + stepBudget);
         try {
             return searches.get();
         } catch (StepLimitException exceeded) {
-            return fallback.get();
+            if (stepLimit == outerLimit) {
+                throw exceeded;
+            }
         } finally {
-            stepLimit = Long.MAX_VALUE;
+            stepLimit = outerLimit;
         }
+        return fallback.get();
     }
 
     /** Searches from node {@code start} for one of {@code features}. */
@@ -114,6 +123,8 @@ public final class PathSearch {
         int backwardMark = createMark();
         forward.reset(node1);
         backward.reset(node2);
+        // The side that has visited fewer nodes advances, so that an enclosed side ends the search early.
+        int forwardLead = 0;
         while (true) {
             Component first = peekComponent(graph, forward, forwardMark);
             Component second = first == null ? null : peekComponent(graph, backward, backwardMark);
@@ -126,13 +137,14 @@ public final class PathSearch {
             if (second.visitMark == forwardMark) {
                 return joinResults(second.visitResult, backward.removeFirst());
             }
-            Component complete = graph.completeSmaller(first, second);
+            Component complete = graph.completeSmaller(first, second, forwardLead);
             if (complete == null) {
                 return joinResults(forward.removeFirst(), backward.removeFirst());
             }
             boolean isForward = complete == first.findRoot();
             Frontier frontier = isForward ? forward : backward;
             complete.visitMark = isForward ? forwardMark : backwardMark;
+            forwardLead += isForward ? complete.nodeCount : -complete.nodeCount;
             complete.visitResult = frontier.removeFirst();
             addNeighbors(graph.getOuterBoundary(complete), overlay, frontier, complete.visitResult, Features.NONE);
         }
@@ -202,6 +214,9 @@ public final class PathSearch {
         avoidedFeatures = avoidance.features();
         avoidedMark = createMark();
         avoidedLiveComponents.clear();
+        for (int index = 0; index < avoidance.blockedNodes().size(); index++) {
+            graph.getCompleteComponent(avoidance.blockedNodes().getInt(index)).visitMark = avoidedMark;
+        }
         for (int index = 0; index < avoidance.nodes().size(); index++) {
             backward.reset(avoidance.nodes().getInt(index));
             while (!backward.isEmpty()) {
@@ -222,11 +237,11 @@ public final class PathSearch {
     }
 
     /** Queues the far ends of {@code boundary}. A shunt point that has one of {@code features} is queued without a node. */
-    private void addNeighbors(IntArrayList boundary, Overlay overlay, Frontier frontier, int result, int features) {
-        countSteps(boundary.size() / 2);
-        for (int index = 0; index < boundary.size(); index += 2) {
-            int point = boundary.getInt(index);
-            int target = boundary.getInt(index + 1);
+    private void addNeighbors(int[] boundary, Overlay overlay, Frontier frontier, int result, int features) {
+        countSteps(boundary.length / 2);
+        for (int index = 0; index < boundary.length; index += 2) {
+            int point = boundary[index];
+            int target = boundary[index + 1];
             if (target == IdIndex.ABSENT && (state.getShuntFeatures(point) & features) == 0) {
                 continue;
             }

@@ -3,7 +3,6 @@ package io.interlock.core.topology.search;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.topology.Features;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,9 +19,9 @@ public final class PossibleFeatures {
         if (side == null) {
             return Features.ALL;
         }
-        IntArrayList boundary = graph.getBoundary(side);
-        for (int index = 0; index < boundary.size(); index += 2) {
-            if (boundary.getInt(index) != device && boundary.getInt(index + 1) != IdIndex.ABSENT) {
+        int[] boundary = graph.getBoundary(side);
+        for (int index = 0; index < boundary.length; index += 2) {
+            if (boundary[index] != device && boundary[index + 1] != IdIndex.ABSENT) {
                 return Features.ALL;
             }
         }
@@ -32,7 +31,7 @@ public final class PossibleFeatures {
     /** Explores the possible graph once from a complete component whose boundary is too large to scan repeatedly. */
     static int findForComponent(ContractedGraph graph, Component component) {
         if (!component.hasPossibleFeatures
-                && graph.getOuterBoundary(component).size() > ContractedGraph.LARGE_BOUNDARY_LENGTH) {
+                && graph.getOuterBoundary(component).length > ContractedGraph.LARGE_BOUNDARY_LENGTH) {
             List<Component> members = new ArrayList<>(List.of(component));
             component.hasPossibleFeatures = true;
             int features = collectMembers(graph, members, (component.features & Features.SOURCE) == 0);
@@ -46,17 +45,17 @@ public final class PossibleFeatures {
         int features = Features.NONE;
         for (int head = 0; head < members.size(); head++) {
             features |= getOwnFeatures(graph, members.get(head));
-            IntArrayList boundary = graph.getOuterBoundary(members.get(head));
+            int[] boundary = graph.getOuterBoundary(members.get(head));
             members.get(head).possibleFeatures = Features.NONE;
-            for (int index = 1; index < boundary.size(); index += 2) {
-                if (boundary.getInt(index) == IdIndex.ABSENT) {
+            for (int index = 1; index < boundary.length; index += 2) {
+                if (boundary[index] == IdIndex.ABSENT) {
                     continue;
                 }
-                Component neighbor = graph.getComponent(boundary.getInt(index));
+                Component neighbor = graph.getComponent(boundary[index]);
                 if (stopAtSource && graph.hasFeature(neighbor, Features.SOURCE)) {
                     return Features.ALL;
                 }
-                neighbor = graph.completeComponent(neighbor);
+                neighbor = graph.getCompleteComponent(boundary[index]);
                 if (!neighbor.hasPossibleFeatures) {
                     neighbor.hasPossibleFeatures = true;
                     neighbor.possibleFeatures = Features.NONE;
@@ -71,10 +70,10 @@ public final class PossibleFeatures {
 
     private static int getOwnFeatures(ContractedGraph graph, Component component) {
         int features = component.features;
-        IntArrayList boundary = graph.getOuterBoundary(component);
-        for (int index = 0; index < boundary.size(); index += 2) {
-            if (boundary.getInt(index + 1) == IdIndex.ABSENT) {
-                features |= graph.getWhatIf().getState().getShuntFeatures(boundary.getInt(index));
+        int[] boundary = graph.getOuterBoundary(component);
+        for (int index = 0; index < boundary.length; index += 2) {
+            if (boundary[index + 1] == IdIndex.ABSENT) {
+                features |= graph.getWhatIf().getState().getShuntFeatures(boundary[index]);
             }
         }
         return features;

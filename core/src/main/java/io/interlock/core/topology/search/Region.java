@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * which is usually the rest of the grid. Every path from a start node to a node outside the region crosses the anchor.
  */
 public final class Region {
-    /** Discovering a component costs about three times as much as a later search through it. */
-    private static final int STEPS_PER_POINT = 3;
-
     private final ContractedGraph graph;
     private final int mark;
     private final IntArrayList pendingNodes;
@@ -22,7 +19,7 @@ public final class Region {
     private @Nullable Component anchor;
     private int pendingHead;
     private int features;
-    private boolean hasUnknownSwitch;
+    private boolean hasUnknownDisconnector;
 
     private Region(ContractedGraph graph, IntList startNodes) {
         this.graph = graph;
@@ -40,10 +37,30 @@ public final class Region {
                 break;
             }
             region.anchor = null;
-            region.addComponent(graph.completeComponent(anchor));
+            region.addComponent(graph.getCompleteComponent(anchor.startNode), IdIndex.ABSENT);
             region.exploreUpToAnchor();
         }
         return region;
+    }
+
+    /**
+     * Lists the uncertain points that {@code start} possibly reaches without the commanded device, and without entering
+     * a component that has all features of one of {@code barriers}.
+     */
+    public static IntList listPointsBefore(ContractedGraph graph, int start, int... barriers) {
+        Region region = new Region(graph, IntList.of(start));
+        for (int head = 0; head < region.pendingNodes.size(); head++) {
+            int node = region.pendingNodes.getInt(head);
+            boolean isNew = graph.getComponent(node).visitMark != region.mark;
+            for (int index = 0; index < barriers.length && isNew; index++) {
+                isNew = !graph.hasAllFeatures(graph.getComponent(node), barriers[index]);
+            }
+            if (isNew) {
+                region.addComponent(
+                        graph.getCompleteComponent(node), graph.getWhatIf().getDevice());
+            }
+        }
+        return region.points;
     }
 
     /** Returns the uncertain points with a terminal in the region. A switch inside it is listed twice. */
@@ -56,9 +73,9 @@ public final class Region {
         return features;
     }
 
-    /** Returns whether a two-terminal switch of the region has an unknown reading. */
-    public boolean hasUnknownSwitch() {
-        return hasUnknownSwitch;
+    /** Returns whether a disconnector of the region has an unknown reading. */
+    public boolean hasUnknownDisconnector() {
+        return hasUnknownDisconnector;
     }
 
     public boolean hasAnchorFeature(int anchorFeatures) {
@@ -78,25 +95,25 @@ public final class Region {
             Component smaller = graph.completeSmaller(component, anchor);
             if (smaller != null) {
                 anchor = smaller == anchor.findRoot() ? component : anchor;
-                addComponent(smaller);
+                addComponent(smaller, IdIndex.ABSENT);
             }
         }
     }
 
-    private void addComponent(Component component) {
+    private void addComponent(Component component, int openDevice) {
         TopologyState state = graph.getWhatIf().getState();
         component.visitMark = mark;
         features |= component.features;
-        IntArrayList boundary = graph.getBoundary(component);
-        graph.getWhatIf().getPathSearch().countSteps(STEPS_PER_POINT * boundary.size() / 2);
-        for (int index = 0; index < boundary.size(); index += 2) {
-            int point = boundary.getInt(index);
-            int target = boundary.getInt(index + 1);
+        int[] boundary = graph.getBoundary(component);
+        graph.getWhatIf().getPathSearch().countSteps(boundary.length / 2);
+        for (int index = 0; index < boundary.length; index += 2) {
+            int point = boundary[index];
+            int target = boundary[index + 1];
             points.add(point);
             if (target == IdIndex.ABSENT) {
                 features |= state.getShuntFeatures(point);
-            } else {
-                hasUnknownSwitch |= state.getReading(point).isUnknown();
+            } else if (point != openDevice) {
+                hasUnknownDisconnector |= state.isUnknownDisconnector(point);
                 pendingNodes.add(target);
             }
         }

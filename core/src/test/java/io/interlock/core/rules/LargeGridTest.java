@@ -1,0 +1,123 @@
+package io.interlock.core.rules;
+
+import static io.interlock.core.rules.oracle.TestCommand.closeDevice;
+import static io.interlock.core.rules.oracle.TestCommand.openDevice;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.rules.oracle.Scenario;
+import io.interlock.core.rules.oracle.TestCommand;
+import io.interlock.core.topology.Command;
+import io.interlock.core.topology.OutstandingCommand;
+import io.interlock.core.topology.Reading;
+import io.interlock.core.topology.TopologyState;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks on the generated grid of 420 stations, which is too large for the oracle. */
+class LargeGridTest {
+    private static final String LINE_BREAKER = "S1.132.L1.Q0";
+
+    private final Scenario scenario = new Scenario(GridGenerator.generate(420, 1));
+    private final GridModel model = scenario.getModel();
+    private final TopologyState state = scenario.getState();
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void opensABreakerInASilentGridWithPermitsThatNoOpeningEndangers() {
+        silenceStations(100);
+        scenario.addPermit(openDevice("S2.132.L1.Q0"))
+                .addPermit(closeDevice("S2.132.L2.Q8"))
+                .addPermit(openDevice("S2.132.L1.Q8"));
+        assertThat(getReasons(openDevice(LINE_BREAKER))).isEmpty();
+    }
+
+    @Test
+    void opensABreakerInASilentGridWithADisconnectorPermitThatKnownReadingsKeepSafe() {
+        silenceStations(100);
+        scenario.setReading("S2.132.L2.Q0", Reading.OPEN).addPermit(openDevice("S2.132.L2.Q9"));
+        assertThat(getReasons(openDevice(LINE_BREAKER))).isEmpty();
+    }
+
+    @Test
+    void provesThatAnOpeningInASilentGridCanEndTheSynchronismThatACloseNeeds() {
+        silenceStations(100);
+        scenario.addPermit(closeDevice("S2.132.L2.Q0"));
+        assertThat(getReasons(openDevice(LINE_BREAKER))).singleElement().satisfies(reason -> {
+            assertThat(reason.code()).isEqualTo(ReasonCode.PERMIT_CONFLICT);
+            assertThat(reason.message()).contains("UNSYNCHRONIZED_PARALLEL");
+            assertThat(CommandChecker.isUndecided(reason)).isFalse();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 50, 100})
+    void decidesEveryOpeningWithFortyPermits(int silentPercentage) {
+        while (state.getOutstandingDeviceCount() < 40) {
+            Command command = drawCommand(model.getSwitchCount());
+            issueIfPermitted(command, scenario.createChecker().checkCommand(command));
+        }
+        silenceStations(silentPercentage);
+        random.ints(0, model.getSwitchCount())
+                .filter(device -> model.getSwitchKind(device).isLoadBreaking())
+                .limit(60)
+                .forEach(device -> assertThat(
+                                getReasons(openDevice(model.getPoints().getId(device))))
+                        .noneMatch(CommandChecker::isUndecided));
+    }
+
+    /** A copy has neither an index nor stored cycles, so it finds every component by a search. */
+    @Test
+    void returnsTheSameVerdictWithAndWithoutCaches() {
+        silenceStations(5);
+        for (int step = 0; step < 3_000; step++) {
+            Command command = drawCommand(step % 2 == 0 ? 1_500 : model.getSwitchCount());
+            Verdict verdict = scenario.createChecker().checkCommand(command);
+            assertThat(verdict)
+                    .as("step %d", step)
+                    .isEqualTo(new CommandChecker(state.copy(), RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE)
+                            .checkCommand(command));
+            issueIfPermitted(command, verdict);
+            if (step % 4 == 0) {
+                moveDevice(command);
+            }
+            // More changes than the state logs.
+            for (int count = 0; step == 2_500 && count < 10_000; count++) {
+                moveDevice(drawCommand(500));
+            }
+        }
+    }
+
+    private void moveDevice(Command command) {
+        state.removeOutstanding(command.device(), "P");
+        state.setReading(command.device(), command.isClose() ? Reading.CLOSED : Reading.OPEN);
+    }
+
+    private Command drawCommand(int deviceCount) {
+        int device = random.nextInt(deviceCount);
+        return new Command(device, state.getReading(device) == Reading.OPEN ? Action.CLOSE : Action.OPEN, false);
+    }
+
+    private void issueIfPermitted(Command command, Verdict verdict) {
+        if (verdict.reasons().isEmpty()) {
+            state.putOutstanding(new OutstandingCommand("P", "alice", command, false, false));
+        }
+    }
+
+    private void silenceStations(int percentage) {
+        for (int station = 0; station < model.getStations().size(); station++) {
+            if (random.nextInt(100) < percentage) {
+                model.getStationPoints(station).forEach(point -> state.setReading(point, Reading.STALE));
+            }
+        }
+    }
+
+    private List<Reason> getReasons(TestCommand command) {
+        return scenario.checkCommand(command).reasons();
+    }
+}
