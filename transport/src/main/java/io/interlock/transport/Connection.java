@@ -20,9 +20,6 @@ public interface Connection {
     /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */
     void setReading(boolean isReading);
 
-    /**
-     * Writes the queued frames that the socket accepts without waiting, and closes. No further frame is delivered, and
-     * {@link ConnectionHandler#onClose} runs in a later task.
-     */
+    /** Flushes and closes. No further frame is delivered, and {@link ConnectionHandler#onClose} runs in a later task. */
     void close(String reason);
 }

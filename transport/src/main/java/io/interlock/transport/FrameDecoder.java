@@ -1,61 +1,42 @@
 package io.interlock.transport;
 
-import java.net.ProtocolException;
-import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.List;
 
-/** Splits a byte stream into payloads, and rejects a bad header before it allocates the payload. */
-final class FrameDecoder {
+/** Splits a byte stream into payloads, and rejects a bad header before it buffers the payload. */
+final class FrameDecoder extends ByteToMessageDecoder {
     private final Framing framing;
-    private int headerOffset;
-    private long payloadLength;
-    private byte @Nullable [] partialPayload;
-    private int payloadOffset;
+    private final int lengthOffset;
 
     FrameDecoder(Framing framing) {
         this.framing = framing;
+        lengthOffset = framing.startByte() == Framing.NO_START_BYTE ? 0 : 1;
     }
 
-    /** Returns the next payload, or consumes all of {@code input} and returns null if the frame is incomplete. */
-    byte @Nullable [] decodeFrame(ByteBuffer input) throws ProtocolException {
-        byte[] payload = partialPayload;
-        if (payload == null) {
-            if (!readHeader(input)) {
-                return null;
-            }
-            payload = new byte[(int) payloadLength];
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        int headerBytes = lengthOffset + framing.lengthFieldBytes();
+        if (input.readableBytes() < headerBytes) {
+            return;
         }
-        int byteCount = Math.min(input.remaining(), payload.length - payloadOffset);
-        input.get(payload, payloadOffset, byteCount);
-        payloadOffset += byteCount;
-        if (payloadOffset < payload.length) {
-            partialPayload = payload;
-            return null;
+        int start = input.readerIndex();
+        if (lengthOffset == 1 && input.getUnsignedByte(start) != framing.startByte()) {
+            throw new CorruptedFrameException("frame starts with 0x%02X, expected 0x%02X"
+                    .formatted(input.getUnsignedByte(start), framing.startByte()));
         }
-        partialPayload = null;
-        headerOffset = 0;
-        payloadLength = 0;
-        payloadOffset = 0;
-        return payload;
-    }
-
-    /** Returns true once the header is complete. */
-    private boolean readHeader(ByteBuffer input) throws ProtocolException {
-        for (; headerOffset < framing.getHeaderBytes(); headerOffset++) {
-            if (!input.hasRemaining()) {
-                return false;
-            }
-            int value = Byte.toUnsignedInt(input.get());
-            if (headerOffset > 0 || !framing.hasStartByte()) {
-                payloadLength = (payloadLength << Byte.SIZE) | value;
-            } else if (value != framing.startByte()) {
-                throw new ProtocolException(
-                        "frame starts with 0x%02X, expected 0x%02X".formatted(value, framing.startByte()));
-            }
+        long length = framing.lengthFieldBytes() == 1
+                ? input.getUnsignedByte(start + lengthOffset)
+                : input.getUnsignedInt(start + lengthOffset);
+        if (length > framing.maxPayloadBytes()) {
+            throw new CorruptedFrameException(framing.describeOversizedFrame(length));
         }
-        if (payloadLength > framing.maxPayloadBytes()) {
-            throw new ProtocolException(framing.describeOversizedFrame(payloadLength));
+        if (input.readableBytes() - headerBytes >= length) {
+            byte[] payload = new byte[(int) length];
+            input.skipBytes(headerBytes).readBytes(payload);
+            output.add(payload);
         }
-        return true;
     }
 }

@@ -15,14 +15,6 @@ public record Framing(int startByte, int lengthFieldBytes, int maxPayloadBytes) 
         return new Framing(NO_START_BYTE, 4, maxPayloadBytes);
     }
 
-    boolean hasStartByte() {
-        return startByte != NO_START_BYTE;
-    }
-
-    int getHeaderBytes() {
-        return hasStartByte() ? 1 + lengthFieldBytes : lengthFieldBytes;
-    }
-
     String describeOversizedFrame(long length) {
         return "frame of " + length + " bytes exceeds the limit of " + maxPayloadBytes + " bytes";
     }

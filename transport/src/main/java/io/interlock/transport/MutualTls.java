@@ -4,20 +4,30 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 
 /** TLS 1.3 in which both ends present a certificate of the cluster's authority that names their {@link Identity}. */
 final class MutualTls {
+    private static final long HANDSHAKE_TIMEOUT_MS = 30_000;
+
+    /** Verifies certificates, so that many stations reconnecting do not delay the open connections of a loop. */
+    private static final Executor HANDSHAKE_EXECUTOR = Executors.newFixedThreadPool(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+            new DefaultThreadFactory("tls-handshake", true));
+
     private final SslContext serverContext;
     private final SslContext clientContext;
 
@@ -40,8 +50,10 @@ final class MutualTls {
                 .build();
     }
 
-    SSLEngine createEngine(boolean isClient) {
-        return (isClient ? clientContext : serverContext).newEngine(ByteBufAllocator.DEFAULT);
+    SslHandler createHandler(ByteBufAllocator allocator, boolean isClient) {
+        SslHandler handler = (isClient ? clientContext : serverContext).newHandler(allocator, HANDSHAKE_EXECUTOR);
+        handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
+        return handler;
     }
 
     static Identity readPeerIdentity(SSLSession session) throws SSLException {

@@ -1,8 +1,6 @@
 package io.interlock.transport;
 
-import io.netty.channel.IoHandle;
-import io.netty.channel.IoRegistration;
-import io.netty.util.concurrent.Future;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -14,8 +12,7 @@ import java.util.function.Supplier;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-    private final PacedIoLoop delegate;
-    private final SocketBuffers buffers = new SocketBuffers();
+    private final io.netty.channel.EventLoop delegate;
 
     /** Creates a loop that wakes for every event. */
     public NettyEventLoop(String threadName) {
@@ -30,13 +27,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         delegate = new PacedIoLoop(threadName, pollIntervalNs);
     }
 
-    /** Registers {@code handle} with the selector. On this loop's thread, the result is complete on return. */
-    Future<IoRegistration> registerHandle(IoHandle handle) {
-        return delegate.register(handle);
-    }
-
-    SocketBuffers getBuffers() {
-        return buffers;
+    io.netty.channel.EventLoop getDelegate() {
+        return delegate;
     }
 
     @Override
@@ -46,17 +38,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public void execute(Runnable task) {
-        tryExecute(task);
-    }
-
-    /** Queues {@code task}, and returns false if the loop is closed. */
-    boolean tryExecute(Runnable task) {
         try {
             delegate.execute(() -> runTask(task));
-            return true;
         } catch (RejectedExecutionException e) {
             rethrowUnlessClosed(e);
-            return false;
         }
     }
 

@@ -1,22 +1,44 @@
 package io.interlock.transport;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** TCP connections on {@link NettyEventLoop}s. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty returns the same future from addListener and close.
 public final class NettyNetwork implements Network {
+    private static final int CONNECT_TIMEOUT_MS = 2_000;
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
+    private static final WriteBufferWaterMark SEND_WATERMARK = new WriteBufferWaterMark(256 << 10, 512 << 10);
+
     /** Name lookups block, so they never run on an event loop. */
     private static final Executor RESOLVER =
             Executors.newFixedThreadPool(4, new DefaultThreadFactory("resolver", true));
+
+    private static final NettyEventLoop ACCEPTOR = new NettyEventLoop("acceptor");
 
     private final @Nullable MutualTls tls;
 
@@ -39,51 +61,97 @@ public final class NettyNetwork implements Network {
             String address,
             Framing framing,
             Function<EventLoop, ConnectionHandler> handlerFactory) {
-        HandshakeLimiter limiter = new HandshakeLimiter();
-        AtomicInteger acceptedCount = new AtomicInteger();
-        try {
-            return SocketListener.bindAddress(Addresses.resolve(Addresses.parse(address)), socket -> {
-                EventLoop loop = loops.get(Math.floorMod(acceptedCount.getAndIncrement(), loops.size()));
-                acceptSocket(socket, (NettyEventLoop) loop, limiter, framing, handlerFactory);
-            });
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot listen on " + address + ": " + SocketConnection.describeError(e), e);
+        var distributor = new ChannelInboundHandlerAdapter() {
+            private final HandshakeLimiter limiter = new HandshakeLimiter();
+            private int acceptedCount;
+
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                Channel channel = (Channel) message;
+                EventLoop loop = loops.get(Math.floorMod(acceptedCount++, loops.size()));
+                channel.pipeline().addLast(createInitializer(framing, () -> handlerFactory.apply(loop), null));
+                registerChannel(channel, (NettyEventLoop) loop, limiter);
+            }
+        };
+        ChannelFuture binding = new ServerBootstrap()
+                .group(ACCEPTOR.getDelegate())
+                .channelFactory((ChannelFactory<ServerChannel>) ReadAnnouncingServerChannel::new)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(distributor)
+                .childHandler(new ChannelInboundHandlerAdapter())
+                .bind(Addresses.resolve(Addresses.parse(address)))
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new UncheckedIOException(
+                    "cannot listen on " + address + ": " + NettyConnection.describeError(binding.cause()),
+                    new IOException(binding.cause()));
         }
+        return () -> binding.channel().close().awaitUninterruptibly();
     }
 
     @Override
     public void connect(
             EventLoop loop, String address, Identity expectedPeer, Framing framing, ConnectionHandler handler) {
         InetSocketAddress unresolvedAddress = Addresses.parse(address);
-        String errorPrefix = "cannot connect to " + address + ": ";
+        Bootstrap bootstrap = new Bootstrap()
+                .group(((NettyEventLoop) loop).getDelegate())
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .disableResolver()
+                .handler(createInitializer(framing, () -> handler, expectedPeer));
         RESOLVER.execute(() -> {
             InetSocketAddress resolvedAddress = Addresses.resolve(unresolvedAddress);
-            loop.execute(() -> {
-                try {
-                    new SocketConnection((NettyEventLoop) loop, SocketChannel.open(), tls, framing, handler)
-                            .startConnecting(resolvedAddress, expectedPeer, errorPrefix);
-                } catch (IOException e) {
-                    handler.onClose(errorPrefix + SocketConnection.describeError(e));
+            loop.execute(() -> bootstrap.connect(resolvedAddress).addListener(attempt -> {
+                if (!attempt.isSuccess()) {
+                    loop.execute(() -> handler.onClose(
+                            "cannot connect to " + address + ": " + NettyConnection.describeError(attempt.cause())));
                 }
-            });
+            }));
         });
     }
 
-    /** Hands {@code socket} to {@code loop}, or closes it before any TLS work if its address is over a limit. */
-    private void acceptSocket(
-            SocketChannel socket,
-            NettyEventLoop loop,
-            HandshakeLimiter limiter,
-            Framing framing,
-            Function<EventLoop, ConnectionHandler> handlerFactory) {
-        boolean isAccepted = socket.socket().getRemoteSocketAddress() instanceof InetSocketAddress remoteAddress
-                && limiter.tryStartHandshake(remoteAddress.getAddress(), loop.getMonotonicTimeNs())
-                && loop.tryExecute(() -> {
-                    var handler = new AcceptedHandler(handlerFactory.apply(loop), limiter, remoteAddress, tls != null);
-                    new SocketConnection(loop, socket, tls, framing, handler).startAccepted();
-                });
-        if (!isAccepted) {
-            SelectorHandle.closeQuietly(socket);
+    /** Hands an accepted channel to {@code loop}, or closes it before any TLS work if its address is over a limit. */
+    private static void registerChannel(Channel channel, NettyEventLoop loop, HandshakeLimiter limiter) {
+        long acceptedNs = loop.getMonotonicTimeNs();
+        if (!(channel.remoteAddress() instanceof InetSocketAddress remote)
+                || !limiter.tryStartHandshake(remote.getAddress(), acceptedNs)) {
+            channel.unsafe().closeForcibly();
+            return;
         }
+        InetAddress address = remote.getAddress();
+        loop.getDelegate().register(channel).addListener(registration -> {
+            SslHandler handler = channel.pipeline().get(SslHandler.class);
+            if (handler == null) {
+                limiter.finishHandshake(address);
+            } else {
+                handler.handshakeFuture().addListener(handshake -> limiter.finishHandshake(address));
+                channel.closeFuture()
+                        .addListener(close -> limiter.recordClose(address, acceptedNs, loop.getMonotonicTimeNs()));
+            }
+        });
+    }
+
+    private ChannelInitializer<Channel> createInitializer(
+            Framing framing, Supplier<ConnectionHandler> handlerFactory, @Nullable Identity expectedPeer) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channel.config().setWriteBufferWaterMark(SEND_WATERMARK);
+                channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                channel.config()
+                        .setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_INTERVAL_SECONDS);
+                channel.config()
+                        .setOption(
+                                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+                                KEEPALIVE_INTERVAL_SECONDS);
+                if (tls != null) {
+                    channel.pipeline().addLast(tls.createHandler(channel.alloc(), expectedPeer != null));
+                }
+                channel.pipeline()
+                        .addLast(
+                                new FrameDecoder(framing),
+                                new NettyConnection(channel, framing, handlerFactory.get(), expectedPeer));
+            }
+        };
     }
 }

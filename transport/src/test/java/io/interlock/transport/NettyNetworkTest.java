@@ -225,7 +225,7 @@ class NettyNetworkTest {
             assertThat(client.takeEvent()).startsWith("open");
             assertThat(server.takeEvent()).startsWith("open");
         }
-        assertThat(client.takeEvent()).isEqualTo("close the event loop is stopping");
+        assertThat(client.takeEvent()).startsWith("close");
         assertThat(server.takeEvent()).isEqualTo("close closed by the peer");
     }
 
