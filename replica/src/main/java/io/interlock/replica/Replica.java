@@ -100,6 +100,7 @@ public final class Replica implements LogListener {
     /** While {@code isWarmingUp}, a follower answers requests but reports that it is not ready. Thread-safe. */
     public void setWarmingUp(boolean isWarmingUp) {
         statusTracker.setWarmingUp(isWarmingUp);
+        environment.log().setLeaderTimeoutExtended(isWarmingUp);
     }
 
     public ReplicaService getService() {

@@ -59,4 +59,10 @@ public interface ReplicatedLog {
 
     /** Stops the replica and releases its storage. Thread-safe; the future completes on any thread. */
     CompletableFuture<Void> stop();
+
+    /**
+     * While {@code isExtended}, this replica waits longer for a silent leader. When a whole cluster starts, the leader's
+     * collector pauses can exceed the normal timeout. Thread-safe.
+     */
+    void setLeaderTimeoutExtended(boolean isExtended);
 }

@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Snapshots, compaction, large payloads and followers that are behind. */
 class CatchUpTest {
@@ -40,6 +42,23 @@ class CatchUpTest {
 
         assertThat(disk.listFiles("segment-")).hasSizeLessThanOrEqualTo(2);
         assertThat(disk.listFiles("snapshot-")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, true", "4000000, false"})
+    void takesASnapshotOnceTheEntriesToReplayOutweighIt(int snapshotBytes, boolean isSnapshotExpected) {
+        cluster.snapshotIntervalEntries = 50_000;
+        cluster.snapshotBytes = snapshotBytes;
+        SimulatedReplica leader = cluster.startAll().getLeader();
+        leader.appendEntry(13 << 20);
+        cluster.runForMs(1_000);
+        long firstSnapshotIndex = leader.log.getStatus().snapshotIndex();
+
+        leader.appendEntry(13 << 20);
+        cluster.runForMs(1_000);
+
+        assertThat(firstSnapshotIndex).isGreaterThan(1);
+        assertThat(leader.log.getStatus().snapshotIndex() > firstSnapshotIndex).isEqualTo(isSnapshotExpected);
     }
 
     @Test

@@ -153,6 +153,20 @@ class FailoverTest {
     }
 
     @Test
+    void waitsLongerForASilentLeaderWhileTheTimeoutIsExtended() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedReplica leader = cluster.getLeader();
+        cluster.listFollowers().getFirst().log.setLeaderTimeoutExtended(true);
+
+        cluster.isolateReplica(leader.id);
+
+        assertThat(cluster.waitUntil(() -> cluster.findLeader()
+                        .filter(found -> !found.equals(leader))
+                        .isPresent()))
+                .isBetween(130L, 200L);
+    }
+
+    @Test
     void transfersLeadershipOnRequest() {
         SimulatedCluster cluster = new SimulatedCluster(1, 5).startAll();
         cluster.runForMs(100);

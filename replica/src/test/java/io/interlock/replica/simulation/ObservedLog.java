@@ -82,6 +82,11 @@ final class ObservedLog implements ReplicatedLog, LogListener {
     }
 
     @Override
+    public void setLeaderTimeoutExtended(boolean isExtended) {
+        log.setLeaderTimeoutExtended(isExtended);
+    }
+
+    @Override
     public CompletableFuture<Void> stop() {
         return log.stop();
     }

@@ -25,6 +25,14 @@ import org.jspecify.annotations.Nullable;
  * loop. Entries wait here while the application installs a snapshot, so consensus never waits for the application.
  */
 final class ApplicationDriver {
+    /**
+     * A restart replays the entries after the last snapshot, at about 25 MB/s. Snapshots are therefore taken more often
+     * than compaction needs them, as long as they stay small against the entries between them.
+     */
+    private static final long MIN_SNAPSHOT_INTERVAL_BYTES = 12 << 20;
+
+    private static final long ENTRY_BYTES_PER_SNAPSHOT_BYTE = 8;
+
     private final Executor loop;
     private final LogListener listener;
     private final FailureHandler failures;
@@ -37,6 +45,8 @@ final class ApplicationDriver {
     /** The term that this replica leads and has not announced yet, or 0. */
     private int unannouncedLeaderTerm;
 
+    private long bytesSinceSnapshot;
+    private long snapshotSizeBytes;
     private boolean isSnapshotDue;
     private boolean isTakingSnapshot;
     private volatile boolean isInstalling;
@@ -85,6 +95,8 @@ final class ApplicationDriver {
         enqueueStep(() -> {
             byte[] state = snapshot.applicationState();
             isInstalling = true;
+            bytesSinceSnapshot = 0;
+            snapshotSizeBytes = state == null ? 0 : state.length;
             CompletableFuture<Void> installation = state == null
                     ? CompletableFuture.completedFuture(null)
                     : listener.installSnapshot(snapshot.index(), state);
@@ -141,7 +153,10 @@ final class ApplicationDriver {
             applyFragment(entry, data);
         }
         setApplied(entry.index(), entry.term(), committed.cluster());
-        isSnapshotDue |= committed.isSnapshotDue();
+        bytesSinceSnapshot += entry.estimateBytes();
+        isSnapshotDue |= committed.isSnapshotDue()
+                || bytesSinceSnapshot
+                        >= Math.max(MIN_SNAPSHOT_INTERVAL_BYTES, ENTRY_BYTES_PER_SNAPSHOT_BYTE * snapshotSizeBytes);
         takeSnapshotIfDue();
         if (entry.term() == unannouncedLeaderTerm) {
             unannouncedLeaderTerm = 0;
@@ -180,12 +195,12 @@ final class ApplicationDriver {
         }
         isSnapshotDue = false;
         isTakingSnapshot = true;
+        bytesSinceSnapshot = 0;
         Snapshot header = new Snapshot(appliedIndex, appliedTerm, appliedCluster, partialEntry.joinChunks(), null);
-        runAfter(
-                listener.takeSnapshot(header.index()),
-                "cannot take a snapshot at index " + header.index(),
-                state -> snapshotSaver.accept(
-                        header.withApplicationState(state), () -> loop.execute(this::onSnapshotSaved)));
+        runAfter(listener.takeSnapshot(header.index()), "cannot take a snapshot at index " + header.index(), state -> {
+            snapshotSizeBytes = state.length;
+            snapshotSaver.accept(header.withApplicationState(state), () -> loop.execute(this::onSnapshotSaved));
+        });
     }
 
     private void onSnapshotSaved() {

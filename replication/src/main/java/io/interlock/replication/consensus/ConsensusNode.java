@@ -37,6 +37,7 @@ import io.interlock.transport.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,7 +81,8 @@ final class ConsensusNode implements PeerListener {
             StoredState stored,
             OpenStorage storage,
             LogListener listener,
-            FailureHandler failures) {
+            FailureHandler failures,
+            BooleanSupplier isLeaderTimeoutExtended) {
         this.loop = environment.consensusLoop();
         this.failures = failures;
         this.bootNonce = environment.random().nextLong();
@@ -100,7 +102,7 @@ final class ConsensusNode implements PeerListener {
                 new Operation.ConfirmBoot(settings.replicaId(), bootNonce));
         network = new PeerNetwork(settings, environment, durableLog::getHardState, bootNonce, this);
         quorums = new Quorums(raft, network);
-        elections = new Elections(raft, durableLog, quorums, environment.random());
+        elections = new Elections(raft, durableLog, quorums, environment.random(), isLeaderTimeoutExtended);
         readIndexes = new ReadIndexes(raft, network);
         snapshots = new SnapshotTransfers(
                 storage.snapshotStore(),

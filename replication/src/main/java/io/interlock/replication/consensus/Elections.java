@@ -11,6 +11,7 @@ import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,7 @@ final class Elections {
     private final GroupCommitLog durableLog;
     private final Quorums quorums;
     private final RandomGenerator random;
+    private final BooleanSupplier isLeaderTimeoutExtended;
     private final Set<Peer> grantingVoters = new LinkedHashSet<>();
     /** The request of the campaign in progress. */
     private @Nullable RequestVote campaign;
@@ -38,18 +40,26 @@ final class Elections {
     private int backoffTicks;
     private int backoffExponent;
 
-    Elections(RaftCore raft, GroupCommitLog durableLog, Quorums quorums, RandomGenerator random) {
+    Elections(
+            RaftCore raft,
+            GroupCommitLog durableLog,
+            Quorums quorums,
+            RandomGenerator random,
+            BooleanSupplier isLeaderTimeoutExtended) {
         this.raft = raft;
         this.durableLog = durableLog;
         this.quorums = quorums;
         this.random = random;
+        this.isLeaderTimeoutExtended = isLeaderTimeoutExtended;
     }
 
     void onTick() {
         if (raft.isLeader()) {
             onLeaderContact();
         } else if (raft.getLeader() != null) {
-            if (++silentLeaderTicks >= Ticks.LEADER_TIMEOUT) {
+            int timeoutTicks =
+                    isLeaderTimeoutExtended.getAsBoolean() ? Ticks.EXTENDED_LEADER_TIMEOUT : Ticks.LEADER_TIMEOUT;
+            if (++silentLeaderTicks >= timeoutTicks) {
                 onLeaderLost("it is silent");
             }
         } else if (durableLog.isHardStateDurable()) {

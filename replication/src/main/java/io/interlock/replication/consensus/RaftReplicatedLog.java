@@ -43,6 +43,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
 
     private volatile @Nullable LogListener listener;
     private volatile @Nullable ConsensusNode node;
+    private volatile boolean isLeaderTimeoutExtended;
     private volatile String inactiveDetail = "reading the stored log";
     private @Nullable OpenStorage storage;
     private boolean isOpeningStorage;
@@ -124,6 +125,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         return storageReleased.copy();
     }
 
+    @Override
+    public void setLeaderTimeoutExtended(boolean isExtended) {
+        isLeaderTimeoutExtended = isExtended;
+    }
+
     private void openStorage(MemberId newMember, LogListener newListener) throws IOException {
         Storage files = environment.storage();
         Closeable lock = files.acquireLock();
@@ -149,7 +155,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
             releaseResources();
         }
         failures.runGuarded("cannot start the replica", () -> {
-            ConsensusNode newNode = new ConsensusNode(settings, environment, stored, opened, newListener, failures);
+            ConsensusNode newNode = new ConsensusNode(
+                    settings, environment, stored, opened, newListener, failures, () -> isLeaderTimeoutExtended);
             node = newNode;
             newNode.start(stored.getSnapshot(), Ticks.computePeriodNs(settings.leaderTimeoutMs()));
         });

@@ -10,6 +10,7 @@ public final class Ticks {
     /** One {@code leaderTimeoutMs}. */
     public static final int LEADER_TIMEOUT = 10;
 
+    public static final int EXTENDED_LEADER_TIMEOUT = 30;
     public static final int HEARTBEAT_INTERVAL = 2;
 
     /** How long a first election may take. It includes round trips and syncs, which a stream of heartbeats does not. */

@@ -89,7 +89,7 @@ final class CommandPathWarmUp {
                 }
                 requests.add(client.sendRequest(HttpMethod.POST, "/v1/no-operation", Map.of()));
                 if (round % ROUNDS_PER_TERM == 1) {
-                    requests.add(service.transferLeadership());
+                    requests.add(readUntilDone(service, service.transferLeadership()));
                 }
                 // A failed request on a busy machine only makes the warm-up less thorough.
                 CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
@@ -100,6 +100,14 @@ final class CommandPathWarmUp {
         } finally {
             vertx.close().await();
         }
+    }
+
+    /** Keeps a read in flight through each phase of {@code transfer}. */
+    private static CompletableFuture<Void> readUntilDone(ReplicaService service, CompletableFuture<Void> transfer) {
+        return transfer.isDone()
+                ? transfer
+                : service.queryState(Consistency.LINEARIZABLE, InterlockState::getVersion)
+                        .thenCompose(version -> readUntilDone(service, transfer));
     }
 
     private CompletableFuture<?> runCommand(WarmUpClient client) {
@@ -126,7 +134,9 @@ final class CommandPathWarmUp {
         String path = "/v1/permits/" + permitId;
         CompletableFuture<?> reply = isCancelled
                 ? client.sendRequest(HttpMethod.DELETE, path + "?requestId=" + permitId, Map.of())
-                : client.dispatchPermit(permitId).thenApply(this::countDecision);
+                : client.dispatchPermit(permitId)
+                        .thenApply(this::countDecision)
+                        .thenCompose(first -> client.dispatchPermit(permitId));
         return reply.thenCompose(ignored -> client.sendRequest(HttpMethod.GET, path, Map.of()));
     }
 
