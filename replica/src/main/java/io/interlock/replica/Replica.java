@@ -12,6 +12,7 @@ import io.interlock.replica.clock.LogClock;
 import io.interlock.replica.clock.LogTimeBounds;
 import io.interlock.replica.commit.EncodedEntry;
 import io.interlock.replica.commit.FollowerVerifier;
+import io.interlock.replica.commit.IdleChecker;
 import io.interlock.replica.field.GatewayEndpoint;
 import io.interlock.replica.field.GatewayFailover;
 import io.interlock.replica.monitoring.StatusTracker;
@@ -51,6 +52,7 @@ public final class Replica implements LogListener {
     private final OperationExecutor executor;
     private final ArchiveCopier archiveCopier;
     private final FollowerVerifier verifier;
+    private final IdleChecker idleChecker;
     private final GatewayEndpoint gateways;
     private final GatewayFailover gatewayFailover;
     private final StatusTracker statusTracker;
@@ -74,12 +76,14 @@ public final class Replica implements LogListener {
         archiveCopier = new ArchiveCopier(
                 loop, environment.backgroundExecutor(), environment.archive(), this::sendMessage, this::listPeerIds);
         verifier = new FollowerVerifier(loop, context.metrics());
+        idleChecker = new IdleChecker(loop);
         gateways = new GatewayEndpoint(context);
         gatewayFailover = new GatewayFailover(environment.log(), gateways, this::sendMessage);
         statusTracker = new StatusTracker(environment, context.committed(), bounds, context.metrics());
         service = new LocalReplicaService(context, router, statusTracker);
         context.committed().addListener(gateways);
         context.committed().addListener(statusTracker);
+        context.committed().addListener(idleChecker);
     }
 
     /** Binds the gateway address and starts the log of {@code environment}. Callable from any thread. */
@@ -242,6 +246,9 @@ public final class Replica implements LogListener {
         router.expireCalls();
         context.readBarrier().expireWaiters();
         context.committed().getArchiveWriter().scheduleWrite(environment.backgroundExecutor());
+        idleChecker.tryRunCheck(
+                sequencer == null ? context.committed().getState() : sequencer.getSpeculativeState(),
+                statusTracker.getStatus().freshStationCount());
     }
 
     private List<String> listPeerIds() {
