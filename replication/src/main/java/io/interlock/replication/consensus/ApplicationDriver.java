@@ -9,9 +9,9 @@ import io.interlock.replication.model.Snapshot;
 import io.interlock.replication.raft.CommittedEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,11 +33,14 @@ final class ApplicationDriver {
 
     private static final long ENTRY_BYTES_PER_SNAPSHOT_BYTE = 8;
 
+    /** A long replay yields the loop after this many entries, so that its timers and sockets stay alive. */
+    private static final int MAX_ENTRIES_PER_TASK = 64;
+
     private final Executor loop;
     private final LogListener listener;
     private final FailureHandler failures;
     private final BiConsumer<Snapshot, Runnable> snapshotSaver;
-    private final Queue<Runnable> pendingSteps = new ArrayDeque<>();
+    private final Deque<Runnable> pendingSteps = new ArrayDeque<>();
     private final NavigableMap<Long, List<CompletableFuture<Void>>> readBarriers = new TreeMap<>();
     private final AtomicLong backlogBytes = new AtomicLong();
     private ChunkedPayload partialEntry = new ChunkedPayload();
@@ -47,6 +50,7 @@ final class ApplicationDriver {
 
     private long bytesSinceSnapshot;
     private long snapshotSizeBytes;
+    private boolean isYielding;
     private boolean isSnapshotDue;
     private boolean isTakingSnapshot;
     private volatile boolean isInstalling;
@@ -83,12 +87,8 @@ final class ApplicationDriver {
     }
 
     void deliverEntries(List<CommittedEntry> entries) {
-        long byteCount = sumBytes(entries);
-        backlogBytes.addAndGet(byteCount);
-        enqueueStep(() -> {
-            entries.forEach(this::applyEntry);
-            backlogBytes.addAndGet(-byteCount);
-        });
+        backlogBytes.addAndGet(sumBytes(entries));
+        enqueueStep(() -> applyEntries(entries));
     }
 
     void deliverSnapshot(Snapshot snapshot) {
@@ -138,10 +138,24 @@ final class ApplicationDriver {
     }
 
     private void runPendingSteps() {
-        while (!isInstalling && !pendingSteps.isEmpty()) {
+        while (!isInstalling && !isYielding && !pendingSteps.isEmpty()) {
             pendingSteps.remove().run();
         }
         completeReadBarriers();
+    }
+
+    private void applyEntries(List<CommittedEntry> entries) {
+        List<CommittedEntry> slice = entries.subList(0, Math.min(entries.size(), MAX_ENTRIES_PER_TASK));
+        slice.forEach(this::applyEntry);
+        backlogBytes.addAndGet(-sumBytes(slice));
+        if (slice.size() < entries.size()) {
+            pendingSteps.addFirst(() -> applyEntries(entries.subList(slice.size(), entries.size())));
+            isYielding = true;
+            loop.execute(() -> {
+                isYielding = false;
+                runPendingSteps();
+            });
+        }
     }
 
     private void applyEntry(CommittedEntry committed) {
