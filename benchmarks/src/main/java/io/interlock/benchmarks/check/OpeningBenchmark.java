@@ -67,11 +67,10 @@ public final class OpeningBenchmark implements Runnable {
                 List<Reason> reasons = checker.checkCommand(new Command(device, Action.OPEN, false))
                         .reasons();
                 latenciesNs.recordValue(System.nanoTime() - startNs);
-                for (Reason reason : reasons) {
-                    if (reason.code() == ReasonCode.PERMIT_CONFLICT) {
-                        undecidedCount += CommandChecker.isUndecided(reason) ? 1 : 0;
-                        provenCount += CommandChecker.isUndecided(reason) ? 0 : 1;
-                    }
+                if (reasons.stream().anyMatch(CommandChecker::isUndecided)) {
+                    undecidedCount++;
+                } else if (reasons.stream().anyMatch(reason -> reason.code() == ReasonCode.PERMIT_CONFLICT)) {
+                    provenCount++;
                 }
             }
         }

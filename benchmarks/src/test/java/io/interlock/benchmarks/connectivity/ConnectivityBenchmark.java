@@ -1,5 +1,7 @@
 package io.interlock.benchmarks.connectivity;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.interlock.benchmarks.check.Grids;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.topology.TopologyState;
@@ -15,6 +17,7 @@ import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
 import org.openjdk.jmh.annotations.Warmup;
 
 /** Times a number of position changes and one three-valued query. A storm has 2,500 changes for each command. */
@@ -25,6 +28,8 @@ import org.openjdk.jmh.annotations.Warmup;
 @Measurement(iterations = 3, time = 1)
 @Fork(value = 1, jvmArgs = "-Xmx3g")
 public class ConnectivityBenchmark {
+    private static final int CHECKED_CHANGE_COUNT = 100_000;
+
     @Param("420")
     String grid;
 
@@ -49,6 +54,15 @@ public class ConnectivityBenchmark {
         TopologyState state = Grids.createNormalState(model);
         stream = new MixedStream(state);
         connectivity = design.createConnectivity(state);
+    }
+
+    /** Runs after the measurement, so that the reference does not affect the compiled code. */
+    @TearDown
+    public void checkAnswers() {
+        int stepCount = CHECKED_CHANGE_COUNT / changesPerQuery;
+        assertThat(ConnectivityDesignTest.runStream(model, design, stepCount, changesPerQuery))
+                .isEqualTo(ConnectivityDesignTest.runStream(
+                        model, ConnectivityDesign.POWSYBL_DTREE, stepCount, changesPerQuery));
     }
 
     @Benchmark

@@ -36,6 +36,9 @@ public final class CommandChecker {
     /** The graph steps for one check. */
     private static final long TOTAL_STEP_BUDGET = 800_000;
 
+    /** The graph steps for a result that cannot change the outcome. */
+    private static final long DETAIL_STEP_BUDGET = 200_000;
+
     private final TopologyState state;
     private final GridModel model;
     private final RuleModes modes;
@@ -190,7 +193,10 @@ public final class CommandChecker {
             }
         }
         if (movement.device() != IdIndex.ABSENT) {
-            PermitConflict conflict = new ConflictFinder(whatIf, modes, movement, search).findConflict();
+            // After a locked violation, a conflict only adds detail, so it is reported as undecided sooner.
+            WitnessSearch conflictSearch =
+                    hasLockedReason(reasons) ? new WitnessSearch(whatIf, stepBudget, DETAIL_STEP_BUDGET) : search;
+            PermitConflict conflict = ConflictFinder.findConflict(whatIf, modes, movement, conflictSearch);
             if (conflict != null) {
                 reasons.add(new ReasonFactory(whatIf, movement, texts).explainConflict(conflict));
             }
@@ -208,10 +214,10 @@ public final class CommandChecker {
         if (sensors.length == 0) {
             return List.of();
         }
-        WitnessSearch search = new WitnessSearch(whatIf, 0, DEFAULT_STEP_BUDGET);
+        WitnessSearch search = new WitnessSearch(whatIf, 0, DETAIL_STEP_BUDGET);
         return Arrays.stream(sensors)
                 .filter(sensor -> !search.isRefutedByBounds(
-                        reachesWithoutSource(whatIf, movement, model.getNode1(sensor)), DEFAULT_STEP_BUDGET))
+                        reachesWithoutSource(whatIf, movement, model.getNode1(sensor)), DETAIL_STEP_BUDGET))
                 .mapToObj(model.getPoints()::getId)
                 .toList();
     }

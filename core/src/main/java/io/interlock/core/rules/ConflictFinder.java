@@ -34,7 +34,7 @@ final class ConflictFinder {
 
     private record Candidate(OutstandingCommand permit, ReasonCode rule) {}
 
-    ConflictFinder(WhatIf whatIf, RuleModes modes, Movement movement, WitnessSearch search) {
+    private ConflictFinder(WhatIf whatIf, RuleModes modes, Movement movement, WitnessSearch search) {
         this.whatIf = whatIf;
         this.state = whatIf.getState();
         this.modes = modes;
@@ -44,37 +44,40 @@ final class ConflictFinder {
     }
 
     /** Returns the first conflict that has a proven witness or, failing that, one that could not be excluded. */
-    @Nullable
-    PermitConflict findConflict() {
-        if (state.getOutstandingDeviceCount() == 0) {
+    static @Nullable PermitConflict findConflict(
+            WhatIf whatIf, RuleModes modes, Movement movement, WitnessSearch search) {
+        if (whatIf.getState().getOutstandingDeviceCount() == 0) {
             return null;
         }
         boolean includeEarthColor =
                 modes.isCheckedAnywhere(ReasonCode.EARTH_SPREAD) || modes.isCheckedAnywhere(ReasonCode.UNDEFINED_AREA);
         int[] devices = Influence.findPermitDevices(whatIf, movement, includeEarthColor);
+        return devices.length == 0 ? null : new ConflictFinder(whatIf, modes, movement, search).searchPermits(devices);
+    }
+
+    private @Nullable PermitConflict searchPermits(int[] devices) {
         // Each exposed disconnector needs a search of its own, so the other rules of all permits come first.
-        PermitConflict conflict = searchCandidates(listCandidates(devices, false));
+        PermitConflict conflict = searchCandidates(devices, false);
         if (conflict != null && Finding.endsSearch(conflict.finding(), fullSearch)) {
             return conflict;
         }
-        PermitConflict loadingConflict = searchCandidates(listCandidates(devices, true));
+        PermitConflict loadingConflict = searchCandidates(devices, true);
         return loadingConflict == null ? conflict : loadingConflict;
     }
 
-    private @Nullable PermitConflict searchCandidates(List<Candidate> candidates) {
-        if (candidates.isEmpty()) {
-            return null;
-        }
+    private @Nullable PermitConflict searchCandidates(int[] devices, boolean selectsInTravel) {
         // One proof suffices, so every candidate gets a short search before any gets a long one.
         WitnessSearch shortSearch = fullSearch.withStepsPerSearch(SHORT_SEARCH_STEPS);
         List<PermitConflict> undecided = new ArrayList<>();
-        for (Candidate candidate : candidates) {
-            PermitConflict conflict = searchConflict(candidate.permit(), candidate.rule(), shortSearch);
-            if (conflict != null && Finding.endsSearch(conflict.finding(), shortSearch)) {
-                return conflict;
-            }
-            if (conflict != null) {
-                undecided.add(conflict);
+        for (int device : devices) {
+            for (Candidate candidate : listCandidates(device, selectsInTravel)) {
+                PermitConflict conflict = searchConflict(candidate.permit(), candidate.rule(), shortSearch);
+                if (conflict != null && Finding.endsSearch(conflict.finding(), shortSearch)) {
+                    return conflict;
+                }
+                if (conflict != null) {
+                    undecided.add(conflict);
+                }
             }
         }
         PermitConflict unproven = null;
@@ -89,19 +92,17 @@ final class ConflictFinder {
         return unproven;
     }
 
-    /** Lists the rules of the permits on {@code devices}: either DISCONNECTOR_IN_TRAVEL, or all others. */
-    private List<Candidate> listCandidates(int[] devices, boolean selectsInTravel) {
+    /** Lists the rules of the permits on {@code device}: either DISCONNECTOR_IN_TRAVEL, or all others. */
+    private List<Candidate> listCandidates(int device, boolean selectsInTravel) {
         List<Candidate> candidates = new ArrayList<>();
-        for (int device : devices) {
-            for (OutstandingCommand permit : state.getOutstanding(device)) {
-                int firstIndex = candidates.size();
-                for (ReasonCode rule : ApplicableRules.listRules(Movement.of(state.getModel(), permit.command()))) {
-                    if ((rule == ReasonCode.DISCONNECTOR_IN_TRAVEL) == selectsInTravel) {
-                        // In a silent area, a loss of synchronism is the easiest conflict to prove.
-                        candidates.add(
-                                rule == ReasonCode.UNSYNCHRONIZED_PARALLEL ? firstIndex : candidates.size(),
-                                new Candidate(permit, rule));
-                    }
+        for (OutstandingCommand permit : state.getOutstanding(device)) {
+            int firstIndex = candidates.size();
+            for (ReasonCode rule : ApplicableRules.listRules(Movement.of(state.getModel(), permit.command()))) {
+                if ((rule == ReasonCode.DISCONNECTOR_IN_TRAVEL) == selectsInTravel) {
+                    // In a silent area, a loss of synchronism is the easiest conflict to prove.
+                    candidates.add(
+                            rule == ReasonCode.UNSYNCHRONIZED_PARALLEL ? firstIndex : candidates.size(),
+                            new Candidate(permit, rule));
                 }
             }
         }
@@ -136,12 +137,12 @@ final class ConflictFinder {
 
     /** In one world, {@code permit} violates {@code rule} with the device moved and not with it unmoved. */
     private @Nullable Finding findHazardGain(Movement permit, ReasonCode rule, WitnessSearch search) {
-        HazardRules moved = createHazardRules(permit, movement.isClose());
-        HazardRules unmoved = createHazardRules(permit, !movement.isClose());
+        HazardRules moved = HazardRules.ofPermit(whatIf, permit, movement, true);
+        HazardRules unmoved = HazardRules.ofPermit(whatIf, permit, movement, false);
         int[] devices = moved.listEndangeredDevices(rule);
         List<Condition> unmovedSafety = List.of();
         Finding best = null;
-        for (int index = 0; index < devices.length && !Finding.endsSearch(best, search); index++) {
+        for (int index = 0; index < devices.length; index++) {
             if (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL && !influence.canCauseLoading(permit, devices[index])) {
                 continue;
             }
@@ -156,16 +157,14 @@ final class ConflictFinder {
                 if (witness != null) {
                     Condition gain = allOf(violation, allOf(unmovedSafety.toArray(Condition[]::new)));
                     best = Finding.selectStronger(best, new Finding(rule, gain, witness));
+                    // An undecided short search is repeated in full anyway.
+                    if (search != fullSearch || Finding.endsSearch(best, search)) {
+                        break;
+                    }
                 }
             }
         }
         return best;
-    }
-
-    private HazardRules createHazardRules(Movement permit, boolean deviceClosed) {
-        // The possible graph follows the readings, so it keeps a device that is about to open.
-        Overlay possible = Overlay.ALL_ACTIVE.withPosition(movement.device(), deviceClosed || !movement.isClose());
-        return new HazardRules(whatIf, permit, Overlay.EMPTY.withPosition(movement.device(), deviceClosed), possible);
     }
 
     private Condition createSupplyGain(Movement permit, ReasonCode rule, WitnessSearch search) {

@@ -100,7 +100,7 @@ final class EvidencePath {
     private int traceToNode(boolean seeksSource, IntPredicate isTarget) {
         NodeSearch search = NodeSearch.inView(graph.getWhatIf(), graph.getView(), world, startNodes);
         if (seeksSource) {
-            search.setGuide(state.getSourceDistances());
+            search.setGuide(state.getSearchGuide());
         }
         int node = search.findNode(isTarget);
         if (node != IdIndex.ABSENT) {

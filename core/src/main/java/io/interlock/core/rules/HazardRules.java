@@ -46,13 +46,21 @@ final class HazardRules {
      * @param assumptions the positions that every world has
      * @param possible the possible graph, in which a source must reach a side for it to be evidently live
      */
-    HazardRules(WhatIf whatIf, Movement movement, Overlay assumptions, Overlay possible) {
+    private HazardRules(WhatIf whatIf, Movement movement, Overlay assumptions, Overlay possible) {
         this.whatIf = whatIf;
         this.model = whatIf.getModel();
         this.movement = movement;
         this.before = new Frame(
                 whatIf.getGraph(View.CONDUCTING), assumptions.withPosition(movement.device(), !movement.isClose()));
         this.possible = possible.withPosition(movement.device(), false);
+    }
+
+    /** Returns the rules of {@code permit} in the worlds where {@code other} has moved, or in those where it has not. */
+    static HazardRules ofPermit(WhatIf whatIf, Movement permit, Movement other, boolean hasMoved) {
+        boolean isClosed = other.isClose() == hasMoved;
+        // The possible graph follows the readings, so it keeps a device that is about to open.
+        Overlay possible = Overlay.ALL_ACTIVE.withPosition(other.device(), isClosed || !other.isClose());
+        return new HazardRules(whatIf, permit, Overlay.EMPTY.withPosition(other.device(), isClosed), possible);
     }
 
     /** Lists the independent ways to violate {@code rule}, which must apply to the movement. */

@@ -8,6 +8,7 @@ import static io.interlock.core.topology.Features.VOLTAGE;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.View;
+import io.interlock.core.topology.search.Avoidance;
 import io.interlock.core.topology.search.Block;
 import io.interlock.core.topology.search.ContractedGraph;
 import io.interlock.core.topology.search.PathSearch;
@@ -29,28 +30,41 @@ import java.util.function.IntPredicate;
  * and that loads the disconnector before the close too.
  */
 final class RuleInfluence {
+    private static final int MAX_STEPS_WITHOUT_ZONES = 500;
     private static final long MIN_ZONE_STEP_BUDGET = 3_000;
     private static final long MAX_ZONE_STEP_BUDGET = 60_000;
-    private static final int RETRY_FACTOR = 6;
+    private static final long SIDE_STEP_BUDGET = 1_000;
+    private static final int RETRY_FACTOR = 4;
 
     private final WhatIf whatIf;
     private final PathSearch pathSearch;
     private final Movement movement;
     private final Map<ZoneKind, Zone> zones = new EnumMap<>(ZoneKind.class);
+    /** The steps of the check that were not searches for a conflict. */
+    private long explorationSteps;
 
     /** Names the points for which the movement can change one kind of fact. */
     private enum ZoneKind {
+        /** A disconnector may gain or lose its bypass. */
         BYPASS,
+        /** A disconnector may no longer be behind a breaker. */
         EXPOSURE,
+        /** An opening may separate the terminals of a switch. */
         SYNCHRONISM,
+        /** After an opening, an earthed side may be separate and not evidently live. */
         EVIDENT_VOLTAGE,
+        /** As {@link #EVIDENT_VOLTAGE}, with all breakers counted as closed. */
+        ISOLATION,
+        /** A disconnector may come to switch charging current. */
         CHARGING,
+        /** A disconnector may come to have an infeed on both sides. */
         LOAD_DUTY,
+        /** A close may become the one that gives a disconnector those infeeds. */
         NEW_LOAD_DUTY
     }
 
     /**
-     * A superset of a zone. Exploring a zone may cost as much as the check has so far. If that is too little, the result
+     * A superset of a zone. Exploring a zone may cost as much as the searches so far. If that is too little, the result
      * is coarse, and is replaced at {@code retryStep}, when the searches that it did not spare have cost much more.
      */
     private record Zone(IntPredicate points, long retryStep) {}
@@ -59,19 +73,26 @@ final class RuleInfluence {
         this.whatIf = whatIf;
         this.pathSearch = whatIf.getPathSearch();
         this.movement = movement;
+        explorationSteps = pathSearch.getStepCount();
     }
 
     /** Returns false only if {@code permit} cannot gain a violation of {@code rule}. */
     boolean canCauseViolation(Movement permit, ReasonCode rule) {
         int device = permit.device();
+        if (movement.isEarthingSwitch() && !movement.isClose()) {
+            // In all other rules, an earth can only cause a violation.
+            return rule == ReasonCode.EARTH_SPREAD || rule == ReasonCode.UNDEFINED_AREA;
+        }
         return switch (rule) {
             // The hazards of earthing are monotone: each is a path, which an opening cannot create.
             case EARTH_ENERGIZED, VOLTAGE_PRESENT -> movement.isConnecting();
             case EARTH_NOT_ISOLATED ->
-                movement.affectsView(View.ISOLATION) && (movement.isConnecting() || !permit.isEarthing());
+                movement.affectsView(View.ISOLATION)
+                        && (permit.isEarthing()
+                                ? movement.isConnecting()
+                                : movement.isClose() || isInZone(device, ZoneKind.ISOLATION));
             case EARTH_BOUNDARY_LOAD -> false;
-            case ENERGIZE_EARTHED ->
-                movement.isClose() || movement.isEarthingSwitch() || isInZone(device, ZoneKind.EVIDENT_VOLTAGE);
+            case ENERGIZE_EARTHED -> movement.isClose() || isInZone(device, ZoneKind.EVIDENT_VOLTAGE);
             case UNSYNCHRONIZED_PARALLEL ->
                 movement.isClose() ? changesPaths(View.CONDUCTING) : isInZone(device, ZoneKind.SYNCHRONISM);
             case DISCONNECTOR_CHARGING -> isInZone(device, ZoneKind.CHARGING);
@@ -105,11 +126,17 @@ final class RuleInfluence {
 
     private boolean isInZone(int point, ZoneKind kind) {
         Zone zone = zones.get(kind);
-        if (zone == null || pathSearch.getStepCount() >= zone.retryStep()) {
+        if (zone == null || countSearchSteps() >= zone.retryStep()) {
+            long startStep = pathSearch.getStepCount();
             zone = exploreZone(kind);
+            explorationSteps += pathSearch.getStepCount() - startStep;
             zones.put(kind, zone);
         }
         return zone.points().test(point);
+    }
+
+    private long countSearchSteps() {
+        return pathSearch.getStepCount() - explorationSteps;
     }
 
     private Zone exploreZone(ZoneKind kind) {
@@ -117,13 +144,19 @@ final class RuleInfluence {
             case BYPASS -> View.SWITCHES_ONLY;
             case EXPOSURE -> View.WITHOUT_BREAKERS;
             case SYNCHRONISM -> View.SYNCHRONOUS;
+            case ISOLATION -> View.ISOLATION;
             default -> View.CONDUCTING;
         };
         if (!changesPaths(view)) {
             return new Zone(point -> false, Long.MAX_VALUE);
         }
+        // A zone may scan all uncertain points, which costs more than bounding the rules of a few safe permits.
+        int firstStep = Math.min(MAX_STEPS_WITHOUT_ZONES, whatIf.getState().estimateUncertainPointScan());
+        if (pathSearch.getStepCount() < firstStep) {
+            return new Zone(point -> true, 0);
+        }
         ContractedGraph graph = whatIf.getGraph(view);
-        long stepBudget = Math.clamp(pathSearch.getStepCount(), MIN_ZONE_STEP_BUDGET, MAX_ZONE_STEP_BUDGET);
+        long stepBudget = Math.clamp(countSearchSteps(), MIN_ZONE_STEP_BUDGET, MAX_ZONE_STEP_BUDGET);
         long retryStep = stepBudget == MAX_ZONE_STEP_BUDGET ? Long.MAX_VALUE : RETRY_FACTOR * stepBudget;
         if (kind == ZoneKind.SYNCHRONISM) {
             // An opening separates the terminals of another switch only if one cycle contains both.
@@ -147,21 +180,34 @@ final class RuleInfluence {
         if (movement.isClose()) {
             return Region.listPointsBefore(graph, near, SOURCE);
         }
-        Overlay possible = Overlay.ALL_ACTIVE.withPosition(movement.device(), false);
-        if (!graph.reachesFeature(possible, far, VOLTAGE)) {
-            return kind != ZoneKind.EVIDENT_VOLTAGE && graph.reachesFeature(possible, far, LOAD)
-                    ? Region.listPointsBefore(graph, near, SOURCE, LOAD)
-                    : IntList.of();
+        int passedFeatures = switch (kind) {
+            case LOAD_DUTY -> SOURCE;
+            case EVIDENT_VOLTAGE -> VOLTAGE;
+            default -> VOLTAGE | LOAD;
+        };
+        if (!mayPassFeature(graph, far, near, passedFeatures)) {
+            return IntList.of();
         }
         return switch (kind) {
+            case LOAD_DUTY -> Region.listPointsBefore(graph, near, SOURCE);
             case CHARGING -> Region.listPointsBefore(graph, near, SOURCE, LOAD);
-            case NEW_LOAD_DUTY -> Region.listPointsBefore(graph, near, SOURCE, LIVE_SENSOR | LOAD);
+            case NEW_LOAD_DUTY ->
+                Region.listPointsBefore(
+                        graph, near, SOURCE, mayPassFeature(graph, far, near, VOLTAGE) ? LIVE_SENSOR | LOAD : LOAD);
             // A side with a live sensor and a possible source is evidently live, whatever else it reaches.
-            case EVIDENT_VOLTAGE ->
-                graph.reachesFeature(Overlay.ALL_ACTIVE, near, SOURCE)
-                        ? Region.listPointsBefore(graph, near, LIVE_SENSOR)
-                        : Region.listPointsBefore(graph, near);
-            default -> Region.listPointsBefore(graph, near, SOURCE);
+            default ->
+                pathSearch.findFeature(graph, Overlay.EMPTY, near, SOURCE, Avoidance.NONE) == PathSearch.DISCONNECTED
+                        ? Region.listPointsBefore(graph, near)
+                        : Region.listPointsBefore(graph, near, LIVE_SENSOR);
         };
+    }
+
+    /** Returns false only if {@code far} reaches none of {@code features} while it is separate from {@code near}. */
+    private boolean mayPassFeature(ContractedGraph graph, int far, int near, int features) {
+        return pathSearch.runWithin(
+                SIDE_STEP_BUDGET,
+                () -> pathSearch.findFeature(graph, Overlay.EMPTY, far, features, Avoidance.ofNode(near))
+                        != PathSearch.DISCONNECTED,
+                () -> true);
     }
 }

@@ -12,14 +12,17 @@ import org.jspecify.annotations.Nullable;
  * Decides whether the terminals of a switch are connected without it, by Even and Shiloach's interleaved search.
  *
  * <p>A cycle through several stations has dozens of edges, but finding it visits hundreds of nodes. So each switch
- * remembers the last cycle found through it. A cycle is tested before each use, and therefore needs no invalidation.
+ * remembers the shortest and the last other cycle found through it. A cycle is tested before each use, and
+ * therefore needs no invalidation.
  */
 final class BypassSearch {
     private static final int MAX_CYCLE_LENGTH = 100;
 
     private final GridModel model;
     private final Adjacency adjacency;
-    private final int[] @Nullable [] cyclesByDevice;
+    private final SearchGuide guide;
+    private final int[] @Nullable [] shortestCycles;
+    private final int[] @Nullable [] latestCycles;
     /** For each visited node, twice its index in its queue, plus its side. */
     private final NodeMap visits;
 
@@ -31,19 +34,22 @@ final class BypassSearch {
         final IntArrayList predecessors = new IntArrayList();
     }
 
-    BypassSearch(GridModel model) {
+    BypassSearch(GridModel model, SearchGuide guide) {
+        this.guide = guide;
         this.model = model;
         adjacency = model.getAdjacency();
-        cyclesByDevice = new int[model.getSwitchCount()][];
+        shortestCycles = new int[model.getSwitchCount()][];
+        latestCycles = new int[model.getSwitchCount()][];
         visits = new NodeMap(model.getNodes().size());
     }
 
     /**
-     * Returns the nodes of the smaller side of {@code device}, from its terminal on, or none if it has a bypass.
-     * The first terminal wins a tie. The list is valid until the next call. {@code isEdgeConducting} must be false for the device itself.
+     * Returns the nodes of the side of {@code device} that is smaller without its dead ends, or none if it has a bypass.
+     * The list is valid until the next call. {@code isEdgeConducting} must be false for the device itself.
      */
     IntList findSmallerSide(int device, IntPredicate isEdgeConducting) {
-        if (isCycleIntact(device, isEdgeConducting)) {
+        if (isCycleIntact(shortestCycles[device], isEdgeConducting)
+                || isCycleIntact(latestCycles[device], isEdgeConducting)) {
             return IntList.of();
         }
         visits.clearValues();
@@ -57,10 +63,13 @@ final class BypassSearch {
             int side = step % 2;
             int head = step / 2;
             if (head == sides[side].queue.size()) {
-                return sides[side].queue;
+                return addDeadEnds(sides[side].queue, isEdgeConducting);
             }
             int node = sides[side].queue.getInt(head);
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                if (guide.leadsToDeadEnd(edge)) {
+                    continue;
+                }
                 int visit = visits.getValue(adjacency.getTarget(edge));
                 if ((visit >= 0 && visit % 2 == side) || !isEdgeConducting.test(edge)) {
                     continue;
@@ -74,8 +83,21 @@ final class BypassSearch {
         }
     }
 
-    private boolean isCycleIntact(int device, IntPredicate isEdgeConducting) {
-        int[] cycle = cyclesByDevice[device];
+    private IntList addDeadEnds(IntArrayList nodes, IntPredicate isEdgeConducting) {
+        for (int head = 0; head < nodes.size(); head++) {
+            int node = nodes.getInt(head);
+            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                if (guide.leadsToDeadEnd(edge)
+                        && visits.getValue(adjacency.getTarget(edge)) < 0
+                        && isEdgeConducting.test(edge)) {
+                    nodes.add(adjacency.getTarget(edge));
+                }
+            }
+        }
+        return nodes;
+    }
+
+    private static boolean isCycleIntact(int @Nullable [] cycle, IntPredicate isEdgeConducting) {
         if (cycle == null) {
             return false;
         }
@@ -107,12 +129,10 @@ final class BypassSearch {
             return;
         }
         int[] cycle = edges.toIntArray();
-        cyclesByDevice[device] = cycle;
         for (int edge : cycle) {
-            int[] previous = cyclesByDevice[adjacency.getElement(edge)];
-            if (previous == null || previous.length > cycle.length) {
-                cyclesByDevice[adjacency.getElement(edge)] = cycle;
-            }
+            int[] shortest = shortestCycles[adjacency.getElement(edge)];
+            (shortest == null || shortest.length > cycle.length ? shortestCycles : latestCycles)
+                    [adjacency.getElement(edge)] = cycle;
         }
     }
 }

@@ -38,7 +38,7 @@ public final class TopologyState {
     private final BitSet travelingDevices;
     private final byte[] nodeFeatures;
     private final int modelFeatures;
-    private final SourceDistances sourceDistances;
+    private final SearchGuide searchGuide;
     private final BitSet uncertainPoints;
     private final ChangeLog changes = new ChangeLog();
     private final @Nullable ViewCache[] viewCaches = new ViewCache[View.values().length];
@@ -67,7 +67,7 @@ public final class TopologyState {
                 .anyMatch(device -> device.kind() == SwitchKind.EARTHING_SWITCH);
         boolean hasSensor = readings.length > model.getSwitchCount();
         modelFeatures = ~((hasEarthingSwitch ? 0 : CLOSED_EARTH) | (hasSensor ? 0 : Features.LIVE_SENSOR));
-        sourceDistances = new SourceDistances(model);
+        searchGuide = new SearchGuide(model);
         uncertainPointCount = readings.length;
         uncertainPoints = new BitSet();
         uncertainPoints.set(0, uncertainPointCount);
@@ -90,7 +90,7 @@ public final class TopologyState {
         reportedEarthCount = original.reportedEarthCount;
         nodeFeatures = original.nodeFeatures.clone();
         modelFeatures = original.modelFeatures;
-        sourceDistances = original.sourceDistances;
+        searchGuide = original.searchGuide;
         uncertainPointCount = original.uncertainPointCount;
         uncertainPoints = (BitSet) original.uncertainPoints.clone();
         certainlyEarthed = original.certainlyEarthed.copy();
@@ -284,8 +284,8 @@ public final class TopologyState {
         return uncertainPointCount + readings.length / Long.SIZE;
     }
 
-    public SourceDistances getSourceDistances() {
-        return sourceDistances;
+    public SearchGuide getSearchGuide() {
+        return searchGuide;
     }
 
     public ViewCache getViewCache(View view) {

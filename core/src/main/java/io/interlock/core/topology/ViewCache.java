@@ -1,7 +1,6 @@
 package io.interlock.core.topology;
 
 import io.interlock.core.model.IdIndex;
-import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,7 @@ public final class ViewCache {
         this.changes = changes;
         nodeLinks = new int[state.getModel().getNodes().size()];
         nodeMap = new NodeMap(nodeLinks.length);
-        bypassSearch = new BypassSearch(state.getModel());
+        bypassSearch = new BypassSearch(state.getModel(), state.getSearchGuide());
         rebuildCost = 2L * nodeLinks.length;
     }
 
@@ -71,9 +70,11 @@ public final class ViewCache {
         return nodeLinks;
     }
 
-    /** As {@link BypassSearch#findSmallerSide}, in the certain graph without {@code device}. */
-    public IntList findSmallerSide(int device) {
-        return bypassSearch.findSmallerSide(device, edge -> state.isEdgeActive(edge, view, device));
+    /** Returns whether the terminals of {@code device}, which must not conduct in this view, are certainly connected. */
+    public boolean hasBypass(int device) {
+        return bypassSearch
+                .findSmallerSide(device, edge -> state.isEdgeActive(edge, view, device))
+                .isEmpty();
     }
 
     /** Returns whether {@link #countVisit} will soon demand the index, which makes any other search redundant. */

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks on the generated grid of 420 stations, which is too large for the oracle. */
 class LargeGridTest {
@@ -56,16 +56,17 @@ class LargeGridTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {10, 50, 100})
-    void decidesEveryOpeningWithFortyPermits(int silentPercentage) {
-        while (state.getOutstandingDeviceCount() < 40) {
+    @CsvSource({"40, 10", "40, 50", "40, 100", "1000, 90"})
+    void decidesEveryOpening(int permitCount, int silentPercentage) {
+        while (state.getOutstandingDeviceCount() < permitCount) {
             Command command = drawCommand(model.getSwitchCount());
             issueIfPermitted(command, scenario.createChecker().checkCommand(command));
         }
         silenceStations(silentPercentage);
         random.ints(0, model.getSwitchCount())
                 .filter(device -> model.getSwitchKind(device).isLoadBreaking())
-                .limit(60)
+                .filter(device -> state.getOutstanding(device).isEmpty())
+                .limit(200)
                 .forEach(device -> assertThat(
                                 getReasons(openDevice(model.getPoints().getId(device))))
                         .noneMatch(CommandChecker::isUndecided));

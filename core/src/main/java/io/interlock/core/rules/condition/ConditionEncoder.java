@@ -57,7 +57,7 @@ final class ConditionEncoder {
     }
 
     private int encodeAtom(Reachability atom) {
-        // The circuit does not know the points that an overlay makes active in the exterior.
+        // An overlay that fixes most points usually decides the atom, which spares a search from each port.
         if (!atom.frame().overlay().getUnforcedBase().equals(Overlay.EMPTY)) {
             int bound = atom.computeBound();
             if (bound == Condition.SATISFIED || bound == Condition.REFUTED) {

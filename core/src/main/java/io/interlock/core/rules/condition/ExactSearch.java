@@ -60,7 +60,8 @@ final class ExactSearch {
         while (true) {
             if (abstraction == null || !terminals.areContainedIn(abstraction.encoder.getSubgraphs())) {
                 List<Subgraph> subgraphs = terminals.createSubgraphs(maxPartSize);
-                if (subgraphs.stream().anyMatch(subgraph -> subgraph.getVertexCount() > MAX_VERTEX_COUNT)) {
+                if (maxPartSize > MAX_PART_SIZE
+                        || subgraphs.stream().anyMatch(subgraph -> subgraph.getVertexCount() > MAX_VERTEX_COUNT)) {
                     return Witness.UNPROVEN;
                 }
                 abstraction = new Abstraction(whatIf, subgraphs);
@@ -76,7 +77,7 @@ final class ExactSearch {
             }
             if (!isSatisfied.test(required, world)) {
                 if (!abstraction.router.refineTerminals(terminals)) {
-                    maxPartSize = Math.min(2 * maxPartSize, MAX_PART_SIZE);
+                    maxPartSize = 2 * maxPartSize;
                 }
                 abstraction = null;
                 continue;

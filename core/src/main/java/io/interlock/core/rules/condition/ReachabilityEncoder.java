@@ -10,6 +10,8 @@ import io.interlock.core.topology.search.Subgraph;
 import io.interlock.core.topology.search.WhatIf;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -184,7 +186,13 @@ final class ReachabilityEncoder {
         }
 
         private int encodeExteriorPath(int port, int otherPort, int feature) {
-            return inputs.encodePath(new ExteriorPath(subgraph, exteriorOverlay, port, otherPort, feature));
+            ExteriorPath path = new ExteriorPath(subgraph, exteriorOverlay, port, otherPort, feature);
+            if (exteriorOverlay.equals(Overlay.EMPTY)) {
+                return inputs.encodePath(path);
+            }
+            // No solution may deny a path that the overlay alone completes.
+            int[] points = path.findPoints(Features.NONE, IntList.of(), IntSet.of());
+            return points == null ? Circuit.FALSE : points.length == 0 ? Circuit.TRUE : inputs.encodePath(path);
         }
 
         private int getKey(Vertex vertex, Goal goal) {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Turns a solution of the circuit into a world, by finding a route for each {@link ExteriorPath} that it claims. */
 final class Router {
     private static final int SHORT_ROUTE_STEPS = 1_000;
+    /** Each included node may become a port, and the circuit grows with the cube of their number. */
+    private static final int MAX_INCLUDED_ROUTE_LENGTH = 3;
 
     private final WhatIf whatIf;
     private final ConditionEncoder encoder;
@@ -98,14 +100,19 @@ final class Router {
     }
 
     /**
-     * Adds the nodes at which the last world departed from the solution: where routes collide or, failing that, where a
-     * point of one subgraph is in the exterior of another. Returns whether a node is new.
+     * Adds the nodes at which the last world departed from the solution: where routes collide or, failing that, where
+     * an active point is in the exterior of another view or overlay. Returns whether a node is new.
      */
     boolean refineTerminals(Terminals terminals) {
         if (collisions.isEmpty()) {
+            IntList points = new IntArrayList(activePoints);
+            routes.stream()
+                    .map(Route::points)
+                    .filter(route -> route.size() <= MAX_INCLUDED_ROUTE_LENGTH)
+                    .forEach(points::addAll);
             for (Subgraph subgraph : encoder.getSubgraphs()) {
-                if (subgraph.listPorts().length > 1) {
-                    IntList nodes = listNodes(activePoints);
+                if (subgraph.listPorts().length > 0) {
+                    IntList nodes = listNodes(points);
                     nodes.removeIf(node -> subgraph.findVertex(node) != IdIndex.ABSENT);
                     collisions.add(new Collision(subgraph, nodes));
                 }

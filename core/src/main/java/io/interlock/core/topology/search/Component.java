@@ -21,9 +21,6 @@ final class Component {
 
     int features;
     int nodeCount;
-    /** A lower bound on the final {@link #nodeCount}, from another search. */
-    int minNodeCount;
-
     int pendingHead = END_OF_LIST;
     int pendingTail = END_OF_LIST;
     int expandedHead = END_OF_LIST;
@@ -45,10 +42,6 @@ final class Component {
     Component(int index, int startNode) {
         this.index = index;
         this.startNode = startNode;
-    }
-
-    int getSizeBound() {
-        return Math.max(nodeCount, minNodeCount);
     }
 
     boolean isComplete() {

@@ -11,7 +11,6 @@ import io.interlock.core.topology.NodeMap;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;
 import io.interlock.core.topology.ViewCache;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -98,15 +97,14 @@ final class ComponentFinder {
             if (firstRoot == secondRoot) {
                 return null;
             }
-            Component smaller =
-                    firstRoot.getSizeBound() + firstPenalty <= secondRoot.getSizeBound() ? firstRoot : secondRoot;
+            Component smaller = firstRoot.nodeCount + firstPenalty <= secondRoot.nodeCount ? firstRoot : secondRoot;
             if (smaller.isComplete()) {
                 return smaller;
             }
             if (smaller.nodeCount <= DEAD_END_NODE_COUNT) {
                 expandNode(smaller, false);
             } else if (!isBypassTested && !cache.isUpdateNear()) {
-                testBypass();
+                mergeTerminalsIfBypassed();
             } else {
                 advanceSearch(smaller, false);
             }
@@ -134,7 +132,7 @@ final class ComponentFinder {
         } while (node != component.startNode);
     }
 
-    private void testBypass() {
+    private void mergeTerminalsIfBypassed() {
         isBypassTested = true;
         GridModel model = state.getModel();
         int edge = device == IdIndex.ABSENT ? IdIndex.ABSENT : adjacency.findSwitchEdge(model.getNode1(device), device);
@@ -143,15 +141,8 @@ final class ComponentFinder {
         }
         Component first = getComponent(model.getNode1(device));
         Component second = getComponent(model.getNode2(device));
-        if (first == second || first.isComplete() || second.isComplete()) {
-            return;
-        }
-        IntList smallerSide = cache.findSmallerSide(device);
-        if (smallerSide.isEmpty()) {
+        if (first != second && !first.isComplete() && !second.isComplete() && cache.hasBypass(device)) {
             mergeComponents(first, second);
-        } else {
-            first.minNodeCount = smallerSide.size() + (smallerSide.getInt(0) == model.getNode1(device) ? 0 : 1);
-            second.minNodeCount = smallerSide.size();
         }
     }
 
@@ -200,10 +191,7 @@ final class ComponentFinder {
                 continue;
             }
             if (existing < 0) {
-                addNode(
-                        target,
-                        component,
-                        seeksSource && state.getSourceDistances().isCloser(target, node));
+                addNode(target, component, seeksSource && state.getSearchGuide().isCloserToSource(target, node));
             } else {
                 component = mergeComponents(components[existing].findRoot(), component);
             }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * uncertain switches. It is built only as far as the queries of one check need.
  */
 public final class ContractedGraph {
-    static final int LARGE_BOUNDARY_LENGTH = 100;
+    static final int LARGE_BOUNDARY_LENGTH = 400;
 
     private final WhatIf whatIf;
     private final TopologyState state;

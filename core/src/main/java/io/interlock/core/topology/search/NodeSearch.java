@@ -6,7 +6,7 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.topology.NodeMap;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
-import io.interlock.core.topology.SourceDistances;
+import io.interlock.core.topology.SearchGuide;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,7 +30,7 @@ public final class NodeSearch {
     private final IntArrayList predecessors = new IntArrayList(2 * INITIAL_CAPACITY);
 
     private int head;
-    private @Nullable SourceDistances guide;
+    private @Nullable SearchGuide guide;
 
     private NodeSearch(TopologyState state, IntList startNodes, IntPredicate isEdgeConducting) {
         this.adjacency = state.getModel().getAdjacency();
@@ -60,9 +60,9 @@ public final class NodeSearch {
                 edge -> adjacency.getKind(edge) == EdgeKind.LINE || adjacency.getKind(edge) == EdgeKind.TRANSFORMER);
     }
 
-    /** Makes the search head for a source. It then visits far fewer nodes, but its path need not be the shortest. */
-    public void setGuide(SourceDistances distances) {
-        guide = distances;
+    /** Restricts the search to finding a source. It then visits far fewer nodes, but its path need not be the shortest. */
+    public void setGuide(SearchGuide sourceGuide) {
+        guide = sourceGuide;
     }
 
     /** Returns the nearest node that satisfies {@code isTarget}, or {@link IdIndex#ABSENT}. */
@@ -73,7 +73,7 @@ public final class NodeSearch {
                 return node;
             }
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
-                if (isEdgeConducting.test(edge)) {
+                if ((guide == null || !guide.leadsToDeadEnd(edge)) && isEdgeConducting.test(edge)) {
                     visitNode(adjacency.getTarget(edge), head, edge);
                 }
             }
@@ -104,7 +104,7 @@ public final class NodeSearch {
             nodes.add(node);
             predecessors.add(predecessorIndex);
             predecessors.add(edge);
-            if (guide != null && guide.isCloser(node, nodes.getInt(head))) {
+            if (guide != null && guide.isCloserToSource(node, nodes.getInt(head))) {
                 int last = nodes.size() - 1;
                 IntArrays.swap(nodes.elements(), head + 1, last);
                 IntArrays.swap(predecessors.elements(), 2 * (head + 1), 2 * last, 2);

@@ -7,6 +7,7 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.oracle.RandomScenario;
 import io.interlock.core.topology.Features;
 import io.interlock.core.topology.Overlay;
+import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;
@@ -114,6 +115,7 @@ class ExactSearchTest {
             Overlay overlay = switch (random.nextInt(8)) {
                 case 0 -> forced;
                 case 1 -> forced.withFallback(Overlay.EMPTY);
+                case 2 -> point -> point % 2 == 0 ? PointState.ACTIVE : PointState.UNCERTAIN;
                 default -> Overlay.EMPTY;
             };
             Frame frame = new Frame(whatIf.getGraph(view), overlay);
