@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Five simulated replicas at three sites, with a round trip of 20 ms between sites. All times are virtual. */
 class SiteFailoverTest {
@@ -32,11 +32,12 @@ class SiteFailoverTest {
     private static final int REQUEST_COUNT = 200;
     private static final int REQUESTS_BEFORE_FAULT = 60;
 
+    /** Each link fails up to {@code maxLinkDelayMs} late, which leaves the survivors with different logs; such links also have jitter. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void answersEachRequestInTimeAfterACutOff(boolean isWholeSiteCutOff) {
+    @CsvSource({"false, 0, 190", "true, 0, 190", "false, 40, 250"})
+    void answersEachRequestInTimeAfterACutOff(boolean isWholeSiteCutOff, int maxLinkDelayMs, int limitMs) {
         long[] slowestAnswersMs = LongStream.rangeClosed(1, SEED_COUNT)
-                .map(seed -> measureSlowestAnswerMs(seed, isWholeSiteCutOff))
+                .map(seed -> measureSlowestAnswerMs(seed, isWholeSiteCutOff, maxLinkDelayMs))
                 .sorted()
                 .toArray();
 
@@ -45,12 +46,15 @@ class SiteFailoverTest {
                 slowestAnswersMs[SEED_COUNT / 2],
                 slowestAnswersMs[SEED_COUNT * 9 / 10],
                 slowestAnswersMs[SEED_COUNT - 1]);
-        // The leader timeout and seven round trips. A client at another site adds one more.
-        assertThat(slowestAnswersMs[SEED_COUNT - 1]).isLessThanOrEqualTo(50 + 7 * 21);
+        // 190 ms are the leader timeout and seven round trips. A client at another site adds one more.
+        assertThat(slowestAnswersMs[SEED_COUNT - 1]).isLessThanOrEqualTo(limitMs);
     }
 
-    private static long measureSlowestAnswerMs(long seed, boolean isWholeSiteCutOff) {
+    private static long measureSlowestAnswerMs(long seed, boolean isWholeSiteCutOff, int maxLinkDelayMs) {
         SimulatedWorld world = new SimulatedWorld(seed);
+        if (maxLinkDelayMs > 0) {
+            world.setLatency(50_000, 3_000_000);
+        }
         RandomGenerator random = world.createRandom();
         SimulatedReplicaGroup group = new SimulatedReplicaGroup(world, 5, MODEL, RuleModes.DEFAULTS);
         BiPredicate<String, String> isSameSite = assignSites(group, random);
@@ -68,8 +72,8 @@ class SiteFailoverTest {
             if (index == REQUESTS_BEFORE_FAULT) {
                 replicasByCutOff
                         .get(true)
-                        .forEach(cutOff ->
-                                survivors.forEach(survivor -> world.partition(cutOff.getId(), survivor.getId())));
+                        .forEach(cutOff -> survivors.forEach(survivor ->
+                                partitionAfter(world, random.nextInt(maxLinkDelayMs + 1), cutOff, survivor)));
             }
             long sentNs = world.getTimeNs();
             latenciesNs.add(survivors
@@ -82,6 +86,11 @@ class SiteFailoverTest {
         long slowestNs =
                 latenciesNs.stream().mapToLong(group::awaitResult).max().orElseThrow();
         return NANOSECONDS.toMillis(slowestNs);
+    }
+
+    private static void partitionAfter(
+            SimulatedWorld world, int delayMs, SimulatedReplica first, SimulatedReplica second) {
+        world.schedule(MILLISECONDS.toNanos(delayMs), () -> world.partition(first.getId(), second.getId()));
     }
 
     private static BiPredicate<String, String> assignSites(SimulatedReplicaGroup group, RandomGenerator random) {

@@ -35,10 +35,26 @@ final class Elections {
     /** The request of the campaign in progress. */
     private @Nullable RequestVote campaign;
 
+    private @Nullable Candidate supportedCandidate;
     private long silentLeaderTicks;
     private long leaderlessTicks;
     private int backoffTicks;
     private int backoffExponent;
+
+    private record Candidate(MemberId member, RequestVote request) {
+        boolean hasPriorityOver(Candidate other) {
+            if (request.term() != other.request.term()) {
+                return false;
+            }
+            if (request.lastTerm() != other.request.lastTerm()) {
+                return request.lastTerm() > other.request.lastTerm();
+            }
+            if (request.lastIndex() != other.request.lastIndex()) {
+                return request.lastIndex() > other.request.lastIndex();
+            }
+            return member.replicaId().compareTo(other.member.replicaId()) < 0;
+        }
+    }
 
     Elections(
             RaftCore raft,
@@ -92,15 +108,21 @@ final class Elections {
     }
 
     void onVoteRequest(Peer candidate, RequestVote request) {
-        if (request.kind() == VoteKind.PRE_VOTE && hasPriorityOver(candidate, request)) {
+        Candidate requester = new Candidate(candidate.getMemberId(), request);
+        if (request.kind() == VoteKind.PRE_VOTE && isOutranked(requester)) {
             // The candidate has lost the leader too, so it will now grant a pre-vote that it may have refused before.
             requestPreVotes();
             return;
         }
+        int previousTerm = raft.getTerm();
         Vote vote = raft.handleVoteRequest(candidate.getMemberId(), request);
         if (vote.isGranted() && !raft.isCandidate()) {
             campaign = null;
+            supportedCandidate = requester;
             startBackoff(request.kind());
+        } else if (raft.getTerm() > previousTerm) {
+            // The candidate can win without this vote. Its voters know no leader yet, and would grant a pre-vote.
+            onLaterTerm(raft.getTerm());
         }
         if (vote.isPreVote()) {
             candidate.sendMessage(vote);
@@ -149,21 +171,18 @@ final class Elections {
                 && !(quorums.isSelfSuspect() && quorums.isTrustedMajority(Peer::isResponsive));
     }
 
-    /** Priority ends after one timeout, because this replica may be unable to win where {@code candidate} can. */
-    private boolean hasPriorityOver(Peer candidate, RequestVote request) {
-        if (campaign == null || campaign.term() != request.term() || leaderlessTicks >= Ticks.ELECTION_TIMEOUT) {
+    /**
+     * Returns whether this replica, or one to which it has granted a pre-vote, has priority over {@code other}. Priority
+     * ends after one timeout, because its holder may be unable to win where {@code other} can.
+     */
+    private boolean isOutranked(Candidate other) {
+        if (leaderlessTicks >= Ticks.ELECTION_TIMEOUT) {
             return false;
         }
-        if (raft.isCandidate()) {
-            return true;
+        if (campaign != null && campaign.term() == other.request().term()) {
+            return raft.isCandidate() || new Candidate(raft.getSelf(), campaign).hasPriorityOver(other);
         }
-        if (campaign.lastTerm() != request.lastTerm()) {
-            return campaign.lastTerm() > request.lastTerm();
-        }
-        if (campaign.lastIndex() != request.lastIndex()) {
-            return campaign.lastIndex() > request.lastIndex();
-        }
-        return raft.getSelf().replicaId().compareTo(candidate.getMemberId().replicaId()) < 0;
+        return backoffTicks > 0 && supportedCandidate != null && supportedCandidate.hasPriorityOver(other);
     }
 
     private void startCandidacy(VoteKind kind) {
