@@ -24,12 +24,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader of one term. It decides each input on the speculative state at once, and releases the result only after
  * the commit of everything that the result depends on.
  */
 public final class Sequencer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Sequencer.class);
+    private static final long SLOW_DECISION_MS = 50;
     private static final int MAX_REQUESTS_PER_PASS = 32;
     private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(1);
     private static final long SLOW_PASS_NS = MILLISECONDS.toNanos(25);
@@ -190,9 +194,17 @@ public final class Sequencer {
         } else {
             long startNs = context.getLoop().getMonotonicTimeNs();
             decideRequest(request);
-            context.metrics()
-                    .decisionDuration()
-                    .record(Duration.ofNanos(context.getLoop().getMonotonicTimeNs() - startNs));
+            recordDecisionDuration(Duration.ofNanos(context.getLoop().getMonotonicTimeNs() - startNs));
+        }
+    }
+
+    private void recordDecisionDuration(Duration duration) {
+        context.metrics().decisionDuration().record(duration);
+        if (duration.toMillis() > SLOW_DECISION_MS) {
+            LOGGER.warn(
+                    "Deciding the request of network version {} took {} ms",
+                    speculative.getState().getVersion(),
+                    duration.toMillis());
         }
     }
 
