@@ -6,7 +6,7 @@ public interface ConnectionHandler {
     void onOpen(Connection connection);
 
     /**
-     * Called on an accepted, open connection before arrived input is read. Frames sent here leave first, and so carry
+     * Called on an open connection before arrived input is read. Frames sent here leave first, and so carry
      * the TCP acknowledgement that would otherwise need a packet of its own.
      */
     default void onReadable() {}

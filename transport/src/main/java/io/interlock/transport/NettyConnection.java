@@ -109,9 +109,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
-        if (event instanceof ReadAnnouncingServerChannel.ReadableEvent && closeReason == null && wasOpened) {
-            notifyReadable();
-        }
         if (!(event instanceof SslHandshakeCompletionEvent handshake)) {
             return;
         }
@@ -128,9 +125,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
-    private void notifyReadable() {
+    void notifyReadable() {
+        if (closeReason != null || !wasOpened) {
+            return;
+        }
         boolean wasFlushScheduled = isFlushScheduled;
-        handler.onReadable();
+        NettyEventLoop.runTask(handler::onReadable);
         if (isFlushScheduled && !wasFlushScheduled) {
             channel.flush();
         }

@@ -3,17 +3,15 @@ package io.interlock.transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +22,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** TCP connections on {@link NettyEventLoop}s. */
@@ -39,6 +36,14 @@ public final class NettyNetwork implements Network {
             Executors.newFixedThreadPool(4, new DefaultThreadFactory("resolver", true));
 
     private static final NettyEventLoop ACCEPTOR = new NettyEventLoop("acceptor");
+
+    static {
+        // By default Netty records stack traces to report leaked buffers, which costs a gateway 2% of its CPU time
+        // (journal/gateway-transport.md). Set this property to "simple" or "paranoid" when direct memory grows.
+        if (System.getProperty("io.netty.leakDetection.level") == null) {
+            ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        }
+    }
 
     private final @Nullable MutualTls tls;
 
@@ -75,7 +80,7 @@ public final class NettyNetwork implements Network {
         };
         ChannelFuture binding = new ServerBootstrap()
                 .group(ACCEPTOR.getDelegate())
-                .channelFactory((ChannelFactory<ServerChannel>) ReadAnnouncingServerChannel::new)
+                .channel(SocketTransport.SELECTED.serverChannelType())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .handler(distributor)
                 .childHandler(new ChannelInboundHandlerAdapter())
@@ -95,7 +100,7 @@ public final class NettyNetwork implements Network {
         InetSocketAddress unresolvedAddress = Addresses.parse(address);
         Bootstrap bootstrap = new Bootstrap()
                 .group(((NettyEventLoop) loop).getDelegate())
-                .channel(NioSocketChannel.class)
+                .channel(SocketTransport.SELECTED.channelType())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .disableResolver()
                 .handler(createInitializer(framing, () -> handler, expectedPeer));
@@ -136,21 +141,17 @@ public final class NettyNetwork implements Network {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                channel.config().setWriteBufferWaterMark(SEND_WATERMARK);
-                channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-                channel.config()
-                        .setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_INTERVAL_SECONDS);
-                channel.config()
-                        .setOption(
-                                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
-                                KEEPALIVE_INTERVAL_SECONDS);
+                NettyConnection connection = new NettyConnection(channel, framing, handlerFactory.get(), expectedPeer);
+                ChannelConfig config = channel.config();
+                config.setWriteBufferWaterMark(SEND_WATERMARK);
+                config.setRecvByteBufAllocator(new ReadAnnouncingAllocator(connection::notifyReadable));
+                config.setOption(ChannelOption.SO_KEEPALIVE, true);
+                config.setOption(SocketTransport.SELECTED.keepAliveIdleOption(), KEEPALIVE_INTERVAL_SECONDS);
+                config.setOption(SocketTransport.SELECTED.keepAliveIntervalOption(), KEEPALIVE_INTERVAL_SECONDS);
                 if (tls != null) {
                     channel.pipeline().addLast(tls.createHandler(channel.alloc(), expectedPeer != null));
                 }
-                channel.pipeline()
-                        .addLast(
-                                new FrameDecoder(framing),
-                                new NettyConnection(channel, framing, handlerFactory.get(), expectedPeer));
+                channel.pipeline().addLast(new FrameDecoder(framing), connection);
             }
         };
     }

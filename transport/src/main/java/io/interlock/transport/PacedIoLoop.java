@@ -1,7 +1,6 @@
 package io.interlock.transport;
 
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.locks.LockSupport;
@@ -18,7 +17,7 @@ final class PacedIoLoop extends SingleThreadIoEventLoop {
         super(
                 null,
                 new DefaultThreadFactory(threadName, true),
-                NioIoHandler.newFactory(),
+                SocketTransport.SELECTED.ioHandlerFactory(),
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM_MS);

@@ -199,6 +199,28 @@ class NettyNetworkTest {
     }
 
     @Test
+    void announcesInputBeforeItDeliversTheFrame() throws Exception {
+        connectStation(FRAMING);
+        loop.execute(() -> server.readableAction = () -> {
+            server.events.add("readable");
+            server.connection.send("probe".getBytes(UTF_8));
+        });
+        assertThat(sendIfWritable("update")).isTrue();
+        assertThat(server.takeEvent()).isEqualTo("readable");
+        assertThat(server.takeEvent()).isEqualTo("frame update");
+        assertThat(client.takeEvent()).isEqualTo("frame probe");
+    }
+
+    @Test
+    void deliversNoFrameAfterACloseBeforeTheRead() throws Exception {
+        connectStation(FRAMING);
+        loop.execute(() -> server.readableAction = () -> server.connection.close("done"));
+        assertThat(sendIfWritable("update")).isTrue();
+        assertThat(server.takeEvent()).isEqualTo("close done");
+        assertThat(client.takeEvent()).startsWith("close");
+    }
+
+    @Test
     void rejectsAClientWithoutTls() throws Exception {
         NettyNetwork.createPlain().connect(loop, address, GATEWAY, FRAMING, client);
         assertThat(client.takeEvent()).startsWith("open");
@@ -259,6 +281,7 @@ class NettyNetworkTest {
     private static final class RecordingHandler implements ConnectionHandler {
         final BlockingQueue<String> events = new LinkedBlockingQueue<>();
         Connection connection;
+        Runnable readableAction = () -> {};
 
         String takeEvent() throws InterruptedException {
             return events.poll(60, TimeUnit.SECONDS);
@@ -268,6 +291,11 @@ class NettyNetworkTest {
         public void onOpen(Connection openedConnection) {
             connection = openedConnection;
             events.add("open " + connection.getPeer());
+        }
+
+        @Override
+        public void onReadable() {
+            readableAction.run();
         }
 
         @Override
