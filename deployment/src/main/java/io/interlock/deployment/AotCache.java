@@ -51,9 +51,9 @@ public record AotCache(Path file) {
                 .map(AotCache::new);
     }
 
-    /** Returns the options with which a JVM on this class path uses the file, or ignores it if it is damaged. */
+    /** Returns the options with which a JVM on this class path uses the file, if it exists. */
     public List<String> listJvmOptions() {
-        return Files.exists(file) ? List.of("-XX:AOTCache=" + file, "-XX:+VerifySharedSpaces") : List.of();
+        return Files.exists(file) ? List.of("-XX:AOTCache=" + file) : List.of();
     }
 
     /** Creates the file after a delay, which leaves the processors and the disk to the start of a service. */
@@ -93,6 +93,10 @@ public record AotCache(Path file) {
         String configuration = "-XX:AOTConfiguration=" + workDirectory.resolve("configuration");
         runStep(workDirectory, "-XX:AOTMode=record", configuration);
         runStep(workDirectory, "-XX:AOTMode=create", configuration, "-XX:AOTCache=" + newFile);
+        // The launcher compares this checksum, because a JVM fails to start on a damaged heap region in the file.
+        runProcess(
+                "cksum",
+                new ProcessBuilder("cksum").redirectInput(newFile.toFile()).redirectOutput(new File(file + ".cksum")));
         FileAccess.syncPath(newFile);
         Files.move(newFile, file, StandardCopyOption.ATOMIC_MOVE);
         FileAccess.deleteRecursively(workDirectory);
@@ -109,13 +113,17 @@ public record AotCache(Path file) {
         builder.command().addAll(0, List.of("nice", "-n", "19"));
         // The service's own options may name a port or a file that only one process can use.
         builder.environment().keySet().removeAll(List.of("JDK_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS"));
+        runProcess("java " + stepOptions[0] + ", whose output is in " + logFile + ",", builder);
+    }
+
+    private static void runProcess(String description, ProcessBuilder builder) throws IOException {
         Process process = builder.start();
         process.onExit()
                 .completeOnTimeout(process, STEP_TIMEOUT_MINUTES, MINUTES)
                 .join();
         int exitStatus = process.destroyForcibly().onExit().join().exitValue();
         if (exitStatus != 0) {
-            throw new IOException("java " + stepOptions[0] + " exited with status " + exitStatus + "; see " + logFile);
+            throw new IOException(description + " exited with status " + exitStatus);
         }
     }
 }
