@@ -3,12 +3,14 @@ package io.interlock.faultharness.checker;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.interlock.faultharness.grid.Grid;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A decision, from a reply or from an export.
  *
  * @param permitId the permit that it issued or that a dispatch named, or empty
  * @param overrideId the override that its permit consumed, or empty
+ * @param uncertainReasonCodes the codes of the reasons that say they depend on an unknown reading
  * @param contentHash covers every field that must be equal in all copies of the decision
  */
 record Decision(
@@ -22,6 +24,7 @@ record Decision(
         String permitId,
         String overrideId,
         List<String> reasonCodes,
+        List<String> uncertainReasonCodes,
         int contentHash) {
     private static final List<String> CONTENT_FIELDS = List.of("permit", "reasons", "notes", "wallTimeMs", "station");
 
@@ -36,11 +39,17 @@ record Decision(
                 json.path("synchronize").asBoolean(),
                 json.path("permitId").asText(""),
                 json.path("permit").path("overrideId").asText(""),
-                json.path("reasons")
-                        .valueStream()
-                        .map(reason -> reason.path("code").asText())
-                        .toList(),
+                listReasonCodes(json, reason -> true),
+                listReasonCodes(json, reason -> reason.path("dependsOnUnknown").asBoolean()),
                 CONTENT_FIELDS.stream().map(json::path).toList().hashCode());
+    }
+
+    private static List<String> listReasonCodes(JsonNode json, Predicate<JsonNode> filter) {
+        return json.path("reasons")
+                .valueStream()
+                .filter(filter)
+                .map(reason -> reason.path("code").asText())
+                .toList();
     }
 
     boolean isAccepted() {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** Decides each accepted command again, from the simulator's record and the permits that were outstanding. */
 record SafetyCheck(RunHistory run, Report report) {
@@ -30,6 +31,28 @@ record SafetyCheck(RunHistory run, Report report) {
             }
         }
         checks.parallelStream().forEach(Runnable::run);
+        checkOpenings();
+    }
+
+    /** Unknown readings may refuse an opening only through a conflict with another permit. The note counts those. */
+    private void checkOpenings() {
+        Map<String, Integer> countByResult = new TreeMap<>();
+        for (TimedDecision timed : run.clients().getTimedDecisions()) {
+            Decision decision = timed.decision();
+            if (decision.isLoadBreakingOpening()
+                    && (!decision.uncertainReasonCodes().isEmpty()
+                            || new DecisionView(run, timed, Map.of())
+                                    .isStale(decision.device().station()))) {
+                report.addCase(
+                        Promise.OPENING_EXCEPTION,
+                        !decision.reasonCodes().contains("POSITION_UNKNOWN")
+                                && decision.uncertainReasonCodes().stream().allMatch("PERMIT_CONFLICT"::equals),
+                        () -> decision + " was refused because of an unknown reading: " + decision.reasonCodes());
+                String result = decision.isAccepted() ? decision.outcome() : String.join("+", decision.reasonCodes());
+                countByResult.merge(result, 1, Integer::sum);
+            }
+        }
+        report.addNote("Openings with unknown readings: " + countByResult);
     }
 
     /** Each command on an unknown or tagged device is a case, and must have been refused. */
@@ -42,12 +65,6 @@ record SafetyCheck(RunHistory run, Report report) {
                     Promise.FRESH_READINGS,
                     !decision.isAccepted(),
                     () -> decision + " had no definite reading of its device from the last 2 s");
-        }
-        if (decision.isLoadBreakingOpening() && view.isStale(decision.device().station())) {
-            report.addCase(
-                    Promise.OPENING_EXCEPTION,
-                    !decision.reasonCodes().contains("POSITION_UNKNOWN"),
-                    () -> decision + " was refused for its unknown position");
         }
         if (run.tags().isDeviceTagged(decision.device(), timed.earliestNs(), timed.latestNs())) {
             report.addCase(Promise.TAGS, !decision.isAccepted(), () -> decision + " ignored a do-not-operate tag");

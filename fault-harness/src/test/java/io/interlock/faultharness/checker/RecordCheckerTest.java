@@ -195,6 +195,23 @@ class RecordCheckerTest {
         assertThat(run.checkRecord(directory).getViolatedPromises()).contains(Promise.TAGS);
     }
 
+    /** The stations answer no probe after second 60. */
+    @ParameterizedTest
+    @CsvSource({
+        "70, POSITION_UNKNOWN, false, OPENING_EXCEPTION",
+        "5, LOAD_INTERRUPTION, true, OPENING_EXCEPTION",
+        "70, LOAD_INTERRUPTION, false,",
+        "70, PERMIT_CONFLICT, true,"
+    })
+    void findsOpeningRefusedForAnUnknownReading(double time, String code, boolean dependsOnUnknown, Promise expected)
+            throws IOException {
+        ObjectNode decision = run.createDecision("REFUSED", "A.Q0", "").put("action", "OPEN");
+        decision.putArray("reasons").addObject().put("code", code).put("dependsOnUnknown", dependsOnUnknown);
+        run.logAndAnswer(time, decision);
+        run.reportPosition(80, "B.Q0", "OPEN");
+        assertViolation(expected);
+    }
+
     @ParameterizedTest
     @CsvSource({"9.9, 9.9,", "10.1, 6, RECOVERY", "6, 10.1, RECOVERY"})
     void findsSlowRecovery(double permitTime, double freshTime, Promise expected) throws IOException {
