@@ -29,3 +29,9 @@ tried.
 We expected the JDK's TLS engine to be slow until compiled, and moved HTTPS to BoringSSL, which the cluster links already use.
 At storm rate it made no measurable difference: p50 4.2 ms and p99 12.1 ms with both, and a first command of 59 ms against
 74 ms in one run each. It stays so that a process loads one TLS implementation instead of two.
+
+## One warm-up
+
+The three warm-ups (replica, consensus and HTTP) each ran against stubs of the other layers. They are now one, which sends
+requests through the real routes to two replicas with real consensus, and starts [after the recovery](aot-cache.md).
+Its effect on a takeover is in [failure detection](failure-detection.md).

@@ -64,3 +64,32 @@ is replaced only by the 10 s watchdog.
 updates, at a load average of about 45. The slowest answer took 186 ms during the proposal and 58 ms during the activation, so the
 entry stays unchunked. The proposal caused two elections at a timeout of 50 ms, probably through collector pauses, which reach
 70-80 ms while such a model loads. Large models therefore get 100 ms; the run was not repeated with that.
+
+## Round trips of a takeover
+
+**Problem.** With 20 ms between sites, a cut-off of the leader gave answers of up to 347 ms. `SiteFailoverTest` simulates five
+replicas at three sites. Its times are from a surviving replica's admission to its reply; 200 seeds.
+
+| Slowest answer after a cut-off of the leader, ms | Median | Maximum |
+| --- | --- | --- |
+| Before | 256 | 267 |
+| Only early requests | 217 | 226 |
+| Only streams that start at the follower's commit index | 216 | 225 |
+| Both | 177 | 184 |
+
+- **Early requests.** A follower waited for the new leader's log time, which needs two commits, only to compute a deadline. It now
+  offers the request with a deadline on the previous term's clock. The leader accepts it if its own clock continues that one.
+  The follower repeats an unanswered call later, so an old leader may drop the offer; a new one drops the repetition.
+- **Streams.** A follower that lacked more than the last entry cost a rejection and a probe. The first version made a transfer
+  slower: MicroRaft ignores a whole request that starts below its commit index. The follower now skips that prefix.
+- **Merging the two commits** was not built. A forwarded request arrives only when the first one completes, so it would gain nothing.
+
+On real hosts, one of seven takeovers then still took three terms. The simulation showed it only with jitter and with links that
+fail up to 40 ms apart, so that the survivors' logs differ:
+
+| Of 600 seeds | Over 245 ms | Maximum |
+| --- | --- | --- |
+| Before | 28 | 603 |
+| Only: a replica that refuses a vote waits for that election too | 2 | 292 |
+| Only: after a pre-vote, none for a worse candidate | 12 | 417 |
+| Both | 0 | 236 |

@@ -82,3 +82,33 @@ each fault of a leader took one term.
 a tie goes to the lowest id. Preferring the replica that has run longest may close the gap; it was not tried.
 There has been no 30-minute run for spurious
 elections at 50 ms. Two of the eight side-by-side clusters, one with each timeout, had an extra election while they started.
+
+## The takeover of a replica that has just restarted
+
+These runs had the whole cluster, the proxies and the load on 8 cores of a machine whose other 24 were busy.
+
+**Roofline.** A closed connection is not seen at once: the kernel needs 45 to 75 ms to free a killed replica's memory. Huge pages
+for `malloc` and an unrelocated class archive took that from 73 to 45 ms, too little against the timeout to keep. So detection takes
+50 ms, and four syncs of 0.7 ms and five round trips add about 4 ms.
+
+| Median, ms after the kill | Before (4 trials) | After (30 trials) |
+| --- | --- | --- |
+| Leader lost | 53 | 50 |
+| Successor elected | 76 | 60 |
+| Its log is applied, and it decides | 82 | 67 |
+| Gap | 130 | 75 |
+
+A profile of the takeover showed that our guess, cold consensus code, was mostly wrong. The successor's HTTP thread spent about 35 ms
+in routes that no warm-up had run, much of it building Jackson serializers. Its three C2 threads also kept runnable threads off the cores.
+
+| Each row adds to the previous one | Gaps, ms | Median |
+| --- | --- | --- |
+| Before | 115-224, 9 trials | 136 |
+| Early requests, AOT cache and the later warm-up; under a profiler | 121, 133, 144, 350 | 139 |
+| One warm-up through the real routes, with retries and cancellations; all codecs built in advance | 85-423, 7 trials | 98 |
+| Two compiler threads for each JVM | 55-130, 6 trials | 88 |
+| Reads and repeated dispatches in the warm-up, and the other work of that hour, such as the new transport | 42-114, 30 trials | 75 |
+
+In the last row the slowest answer took 134 ms, no request failed, and each kill took one term. Running C2 under `SCHED_IDLE`
+instead of limiting its threads gave a median of 84 ms, but one extra election. Preferring the replica that has run longest was
+not needed.

@@ -37,7 +37,7 @@ stations; with the fixed size it stayed at 919 MiB. The same change took a tenfo
 
 **The price.** The longest pause seen was 32 ms, a remark under overload, against a leader timeout of 50 ms. A longer pause
 causes an election, never a wrong answer. A model update at ten times the size keeps many new objects alive and may cause
-one; that was not measured.
+one; see [below](#a-model-update-at-4200-stations).
 
 ## Compiler
 
@@ -49,3 +49,28 @@ one; that was not measured.
 
 Replicas use the lower thresholds. C1 alone is slower in steady state but saves over 10 s of CPU time in each process at
 start, so a local cluster uses it on at most four cores, or for a grid of under 2,000 switches.
+
+## A heap of fixed size
+
+An hour at tenfold load had two elections, from remark pauses of 416 and 686 ms. Marking began only with a nearly full heap, so G1
+expanded it, and touched 500 MB of new pages within the pause. With the free ratios at 0 and 100 and marking from 55%, 15 minutes had
+no election and no pause over 39 ms.
+
+## A model update at 4,200 stations
+
+A proposal and its activation at 150,000 updates/s, with the whole cluster on 8 cores of a busy machine and a leader timeout of
+100 ms. One run each.
+
+| Young generation | Longest pauses while the model compiles, ms | Elections |
+| --- | --- | --- |
+| **256 MB** | 110-340, on every replica | 3 |
+| 48 MB | up to 102; four of 420-910 in which G1 expanded the heap, to 3.6 GB | 1 |
+
+The compiled model survives, so a pause copies up to 170 MB. The snapshot and the activation caused no election. We kept 256 MB:
+the smaller size needs a heap that cannot expand, and its cost at tenfold load was not measured. **Open:** a proposal at this size
+can still cause elections.
+
+## Elections at start
+
+Two causes showed. A leader that is still loading its snapshot hands over to a replica that has finished, which is intended. The
+first young collections of a replica took 50 to 65 ms on shared cores, so a replica now waits three timeouts until its warm-up ends.

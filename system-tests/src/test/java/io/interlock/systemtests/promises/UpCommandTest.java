@@ -4,6 +4,7 @@ import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.interlock.deployment.AotCache;
 import io.interlock.deployment.Deployment;
 import io.interlock.deployment.DeploymentDirectory;
 import io.interlock.protocol.codec.Json;
@@ -49,6 +50,13 @@ class UpCommandTest {
             process.onExit().join();
             assertThat(children).noneMatch(ProcessHandle::isAlive);
         }
+    }
+
+    /** A failed training run would only be logged, and would leave every start slow. */
+    @Test
+    void completesTheTrainingRunOfTheAotCache() {
+        assertThat(Cli.runSuccessfully(AotCache.TRAINING_COMMAND, clusterDirectory))
+                .contains("Leading term", "Warmed up");
     }
 
     @Test
