@@ -30,7 +30,7 @@ The argument was wrong three times, and the comparison with the oracle found eac
 
 The third caused 708 missed conflicts in 1.2 million cases.
 
-## Cost
+## Cost in version 1.0
 
 Conflicts were 19% of a check's time with 1,000 permits. At ten times the grid and permits, the median check took 0.9 to
 1.9 times as long over six pairs of runs.
@@ -45,7 +45,47 @@ telemetry on the real cluster, which kept the grid stale. Mean time of a breaker
 | Count the exploration of regions, and lower the total from 400,000 to 300,000 steps | 42 ms |
 | Weight that exploration by 3, and stop it at 100,000 steps | 5 ms |
 
-The price: in a connected silent area of more than about 180 stations, an opening is refused while any protected permit
-is outstanding. With all stations silent, the fault tests saw 60 of 60 openings refused both before and after the limit.
+The price: in a connected silent area of more than about 180 stations, an opening was refused while any protected permit
+was outstanding. With all stations silent, the fault tests saw 60 of 60 openings refused both before and after the limit.
 An ISSUED permit whose own device has become unknown can never be dispatched, so exempting it would be physically safe.
 We kept the specified behavior, which protects it; it expires in 30 s and can be cancelled.
+
+## Openings in large silent areas
+
+The limit above refused openings whether or not a conflict existed. Now, if the region is too large, every permit is a
+candidate, the nearest first. `RuleInfluence` discards rules in linear time, and the [exact search](exactness.md) decides
+the others. An opening only removes paths, so a permit can gain only what needs the absence of one:
+
+| Rule of the permit | An opening can cause it only if the permit |
+| --- | --- |
+| the hazards of earthing | never |
+| `UNSYNCHRONIZED_PARALLEL` | is in the same biconnected block of the contracted possible graph |
+| `ENERGIZE_EARTHED`, `EARTH_NOT_ISOLATED` | is reached without passing a certain live sensor |
+| `DISCONNECTOR_CHARGING` | is reached without passing a certain source or load |
+| `DISCONNECTOR_UNDER_LOAD` | may lose its bypass, or opens and is reached without passing a certain source |
+| `DISCONNECTOR_IN_TRAVEL` | or its disconnector is reached without passing a certain source, or live sensor and load; or a bypass is lost |
+
+| Change | Effect alone |
+| --- | --- |
+| Blocks and the sensor barrier, with budgets that grow with the work done | Undecided 36 to 3 of 4,500 openings, at 30 to 70% silent |
+| Explore a zone only after 500 steps | French grid, normal: p99.9 1,170 to 250 us |
+
+One filter was unsound before it was committed: a certain load is no barrier for `EARTH_NOT_ISOLATED`, because an opening can
+separate two dead sides that both have loads. We found it by reading, and then wrote `InfluenceTest`, which tries every
+pair of switches. It finds that mistake in 2 s, and passes on 80,000 networks.
+
+Proven / undecided conflicts in 1,000 openings with 40 permits (`OpeningBenchmark --permits 40 --states 50 --seed 101`):
+
+| Silent stations | 10% | 30% | 50% | 90% | 100% |
+| --- | --- | --- | --- | --- | --- |
+| 420 stations | 8 / 0 | 73 / 0 | 370 / 2 | 906 / 0 | 1,000 / 0 |
+| French grid | 6 / 0 | 61 / 0 | 372 / 5 | 867 / 2 | 940 / 1 |
+| 4,200 stations, 300 openings | 1 / 0 | | 97 / 18 | | 288 / 12 |
+
+We had guessed that most of these refusals were artifacts of the limit. They are not: for nearly all, the check finds a
+world in which the permit gains a violation. Only a change of the specification, such as the exemption above, would remove
+them.
+
+With half or more of the stations silent, an opening takes 2 to 6 ms on average, and 12 to 16 ms at 4,200 stations. With
+1,000 standing permits and 90% silent, the mean over all commands was 8.4 ms, against 3.0 ms when the search gave up
+(one run each, before the last filters).

@@ -61,11 +61,15 @@ public final class DecisionVerifier {
         try {
             DecisionContext context =
                     new DecisionContext(predecessor, ArchiveLookup.EMPTY, entry.logTimeMs(), entry.wallTimeMs());
-            Summary expected = summarizeAnswer(RequestRouter.answerRequest(context, submission));
+            EntryContent.Answer replayed = RequestRouter.answerRequest(context, submission);
+            Summary expected = summarizeAnswer(replayed);
+            boolean isUndecided =
+                    ((Decision) replayed.receipt().reply()).reasons().stream().anyMatch(CommandChecker::isUndecided);
             Summary actual = summarizeAnswer(logged);
             return expected.equals(actual) || isRefusalOfWeakerSearch(decision, actual, expected)
                     ? null
-                    : subject + " is " + actual + ", expected " + expected;
+                    : subject + " is " + actual + ", expected " + expected
+                            + (isUndecided ? "; this version could not decide the command within its work limit" : "");
         } catch (RejectedException e) {
             return subject + " should have been rejected: " + e.getMessage();
         }
