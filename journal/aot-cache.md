@@ -46,6 +46,18 @@ the leader. It now yields after 64 entries.
 The leader now reports that it is ready during its warm-up. It decides every request anyway, and a load balancer would
 otherwise have no replica to use.
 
+**The fault check fails on 8 cores**, before and after, with `--kinds KILL_CLUSTER` and nine JVMs. Its clock starts when all HTTP ports
+are open, which now happens about 7 s earlier. It reported no other violation.
+
+| From the open ports, s | A permit | One replica ready, with all stations fresh |
+| --- | --- | --- |
+| Before, 3 faults | 5.6-7.0 | 8.7-14.5 |
+| After, 5 faults | 5.0-10.8 | 8.0-13.2 |
+
+In three of the five, the leader needed 5 to 6 s after its election to load and replay its state, against 2 s before. We suspect that
+the clients' retries on the open port compete with that work, but did not profile it. Opening the port after the snapshot is loaded
+was not tried.
+
 **Open.** The slack is small on slow hosts. Every start also verifies the whole archive, which took 70 ms for 17,000
 decisions in one profile and is linear, so an archive of several 100,000 decisions would miss the limit again.
 

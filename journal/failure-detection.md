@@ -107,7 +107,7 @@ in routes that no warm-up had run, much of it building Jackson serializers. Its 
 | Early requests, AOT cache and the later warm-up; under a profiler | 121, 133, 144, 350 | 139 |
 | One warm-up through the real routes, with retries and cancellations; all codecs built in advance | 85-423, 7 trials | 98 |
 | Two compiler threads for each JVM | 55-130, 6 trials | 88 |
-| Reads and repeated dispatches in the warm-up, and the other work of that hour, such as the new transport | 42-114, 30 trials | 75 |
+| Reads and repeated dispatches in the warm-up, and all other commits in between | 42-114, 30 trials | 75 |
 
 In the last row the slowest answer took 134 ms, no request failed, and each kill took one term. Running C2 under `SCHED_IDLE`
 instead of limiting its threads gave a median of 84 ms, but one extra election. Preferring the replica that has run longest was
