@@ -21,6 +21,9 @@ at that lag, and never falls below 3,000 ms at a lag of 3 s.
 Forwarding only every third watermark of a healthy station would save log entries, but a sudden lag of 1.5 s would then
 start from an age of up to 600 ms and make the station unknown. It was dropped for that reason.
 
+Later changes use a part of this margin: [probe timing](gateway-transport.md#options) takes 14 ms, and
+[the leader skips](gateway-batching.md#one-watermark-instead-of-two) the second gateway's watermarks.
+
 ## Converting to log time
 
 The leader sends its log time one way, every 100 ms. No round trip is needed, because only a lower bound is: any delay

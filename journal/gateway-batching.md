@@ -50,4 +50,40 @@ The cost follows frames, not updates: 33 times the updates in the same frames co
 there are 96,000 frames a second, half of them probes and echoes, at about 25 us each. Socket reads and writes lead the
 profile, then TLS; validating and applying updates has a twentieth of the samples of the system calls. So the target of
 1 M updates/s for each core is missed at an average of 32 updates a frame, and would be met from about 50. A longer
-`probeIntervalMs` would trade tolerated lag for CPU. Netty's native transports were not tried.
+`probeIntervalMs` would trade tolerated lag for CPU. [A later entry](gateway-transport.md) lowers the cost of a frame.
+
+## What batches cost the leader
+
+Three intervals ran at once, with `--stations 1400 --update-rate 500000 --event-loops 1`, in two rounds.
+
+| Interval | Log entries/s | The benchmark's leader, cores | p50 (ms) | p99 (ms) |
+| --- | --- | --- | --- | --- |
+| 2 ms | 374, 366 | 0.13, 0.13 | 3.7, 3.9 | 7.3, 12.8 |
+| **5 ms** | 183, 179 | 0.09, 0.09 | 5.6, 6.1 | 11.9, 29.9 |
+| 10 ms | 95, 94 | 0.06, 0.07 | 8.3, 9.0 | 14.5, 36.2 |
+
+10 ms saves the leader about 0.025 cores for each gateway. We kept 5 ms, because the latency has no 3 to 6 ms to spare.
+
+## One watermark instead of two
+
+Both gateways of a station prove the same freshness. `WatermarkThrottle` makes the leader skip a report without data that would
+lower an age of at most 500 ms by less than 125 ms. A station with a dispatched command is exempt, because a watermark can end it.
+
+Skipping a report would leave a gap in its gateway's sequence ranges, so a gateway repeats the range of a report without data.
+A 1.0.0 gateway does not. The leader therefore skips a range only after it has seen a repetition on that connection.
+Not advancing the range at all would need no such detection, but a restarted gateway's stream would never become contiguous.
+
+Three alternating rounds of `bench --stations 1400 --update-rate 500000 --command-rate 100 --warm-up 15`, on six cores:
+
+| | Every watermark | Skipping |
+| --- | --- | --- |
+| KB/s that a follower receives | 980, 958, 996 | 724, 724, 701 |
+| The leader's state thread, cores | 0.193, 0.181, 0.195 | 0.189, 0.195, 0.177 |
+| Request p99 (ms) | 35, 40, 46 | 38, 63, 37 |
+
+Replication traffic falls by 27%. **A wrong guess** was that the state thread would gain too: at this size, with encoding
+already on another thread, the difference is within the noise. Ten times the size did not fit on these cores.
+
+**The price.** When the gateway whose watermarks are logged fails, one interval between watermarks can be 335 ms instead of 210.
+A station that falls 1.5 s behind at that moment stays fresh, unless the leader fails then too. It can then be unknown for
+about 100 ms, which refuses commands but permits nothing.

@@ -51,3 +51,19 @@ these stations; with this it needs no special case. A command that is under way 
 | Voided permits; accidents | 13 of 1,317; 0 |
 
 The CPU target is met. This run does not meet the p99 target of 10 ms, and cannot judge it: an empty entry was as slow.
+
+## Ten times the size
+
+`bench --iec104-stations all --stations 4200 --command-rate 20`, with the whole cluster on six cores. One run each. The runs with
+`--gateways 1` also had `--stations-per-process 4200 --warm-up 25 --duration 10`. None had an accident or a mismatch.
+
+| Gateways | Updates/s | Cores of the gateway | Request p50, p99 (ms) | Failed requests |
+| --- | --- | --- | --- | --- |
+| 1 | 150,000 | 1.64 | 6.2, 25 | none |
+| 1 | 1.5 M | 1.86 | 7.0, 31 | none; in the warm-up 7, and 30% took over 250 ms |
+| 2 | 150,000 | all six cores saturated | 9,400, 10,500 | 45% |
+
+Ten times the events cost 13% more, so the cost follows connections and interrogations. In the saturated run the kernel had 37%
+of a gateway's samples, Netty and TLS 37%, and the driver with its codec 18%. The largest part is thus the
+[transport](gateway-transport.md), which both protocols share. Primitive arrays for the address lookup gave 0.82 cores against
+0.86 in one run. Two identical gateways differ as much, so that was dropped.
