@@ -46,6 +46,16 @@ class EvaluatorPropertyTest {
         assertThat(codeCounts.values()).allMatch(count -> count >= 100);
     }
 
+    /** The bypass search and the component index are rarely used in networks of a few nodes. */
+    @Test
+    void refusesWithExactlyTheCodesOfTheOracleInLargerNetworks() {
+        forEachCase(
+                LongStream.range(0, SEED_COUNT / 10),
+                4,
+                testCase -> assertThat(getCodes(testCase.verdict()))
+                        .isEqualTo(testCase.oracle().checkCommand(testCase.command())));
+    }
+
     @Test
     void staysSoundWithoutAnyStepBudget() {
         forEachCase(SEED_COUNT / 5, testCase -> {
@@ -61,6 +71,7 @@ class EvaluatorPropertyTest {
     void reportsACostlyConflictBesideALockedRule() {
         forEachCase(
                 LongStream.of(40_867),
+                1,
                 testCase -> assertThat(getCodes(testCase.verdict()))
                         .isEqualTo(testCase.oracle().checkCommand(testCase.command())));
     }
@@ -164,12 +175,12 @@ class EvaluatorPropertyTest {
     }
 
     private static void forEachCase(long seedCount, Consumer<Case> check) {
-        forEachCase(LongStream.range(0, seedCount), check);
+        forEachCase(LongStream.range(0, seedCount), 1, check);
     }
 
-    private static void forEachCase(LongStream seeds, Consumer<Case> check) {
+    private static void forEachCase(LongStream seeds, int scale, Consumer<Case> check) {
         seeds.parallel().forEach(seed -> {
-            RandomScenario generator = new RandomScenario(seed);
+            RandomScenario generator = new RandomScenario(seed, scale);
             Scenario scenario = generator.getScenario();
             Oracle oracle = new Oracle(scenario);
             for (int step = 0; step < COMMANDS_PER_SEED; step++) {

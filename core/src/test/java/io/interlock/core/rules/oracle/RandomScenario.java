@@ -9,7 +9,7 @@ import io.interlock.core.topology.Reading;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** A seeded random network of 4 to 14 nodes, with a stream of reading changes and commands. */
+/** A seeded random network, with a stream of reading changes and commands. */
 public final class RandomScenario {
     private static final List<Reading> UNKNOWN_POSITIONS =
             List.of(Reading.INTERMEDIATE, Reading.BAD_QUALITY, Reading.STALE);
@@ -20,15 +20,21 @@ public final class RandomScenario {
     private final double unknownProbability;
     private final Scenario scenario;
 
+    /** Creates a network of 4 to 14 nodes. */
     public RandomScenario(long seed) {
+        this(seed, 1);
+    }
+
+    /** Creates a network {@code scale} times as large. It has as few unknown readings, so the oracle stays fast. */
+    public RandomScenario(long seed, int scale) {
         random = new SplittableRandom(seed);
-        nodeCount = random.nextInt(4, 15);
-        unknownProbability = random.nextDouble(0.35);
+        nodeCount = scale * random.nextInt(4, 15);
+        unknownProbability = random.nextDouble(0.35) / scale;
         int stationCount = random.nextInt(1, 6);
         for (int node = 0; node < nodeCount; node++) {
             builder.selectStation("S" + node * stationCount / nodeCount).addNodes("n" + node);
         }
-        int edgeCount = nodeCount + random.nextInt(5);
+        int edgeCount = nodeCount + random.nextInt(5 * scale);
         for (int edge = 1; edge < edgeCount; edge++) {
             int node = edge < nodeCount ? edge : random.nextInt(1, nodeCount);
             addEdge(edge, "n" + node, "n" + random.nextInt(Math.max(0, edge < nodeCount ? node - 3 : 0), node));
