@@ -29,6 +29,24 @@ The first version trusted the last key as proof that everything before it was pr
 `MANIFEST`: RocksDB opened without its older files, replayed the write-ahead log, and the replica became ready without
 5,293 of 16,193 decisions. Each start now verifies all checksums and the hash chain, and replaces a damaged archive.
 
+## Compaction
+
+At 13,000 entries/s, compaction took most of a core, and some runs stalled for 900 ms. We suspected a write stall. That guess
+was wrong: at three times the rate, the slowest write of a store by itself took 46 ms. The stalls have the size of the
+[heap resizing pauses](jvm-options.md) that were found at the same time. The CPU time was real, because four flushed 16 MiB buffers
+were merged into a base level of 256 MiB.
+
+A scratch program wrote 1.2 million recorded entries with their index rows at 13,000 a second. All variants ran at once.
+
+| Setting | Compaction, CPU seconds | Written, GB | Absent key, us |
+| --- | --- | --- | --- |
+| Defaults | 40.3, 40.6, 41.6 | 3.9 | 16.4-16.8 |
+| Universal compaction | 24.0, 26.1, 26.5 | 3.0-3.2 | 13.7-15.3 |
+| Base level of 32 MiB | 22.6, 23.0, 23.7 | 2.6 | 14.4-15.0 |
+| **The same, with one key space in each file** | 18.8 | 2.3 | 14.2 |
+
+Blob files for the entries, in an unpaced run, needed more CPU time than the defaults and 2.5 times the disk space.
+
 ## History
 
 Telemetry is a second store, because it is larger and expires: ten minutes of storm at the baseline left 25 MB of

@@ -47,16 +47,28 @@ not recur on eight free cores: p99 48 ms, no failure.
 | Outstanding permits are read from the state, not the archive | query threads 0.32 to 0.19 cores |
 | A Bloom filter on the archive's memtable | the skip list left the profile (3%); the whole lookup stayed at 11-14% |
 
-## Why 10,000 decisions/s is missed
+## From 7,500 to 10,000 decisions/s
 
-The leader's state thread saturates at about 7,500 decisions/s, plus the 2,000 cancellations a second that the workload adds.
+In 1.0.0 the leader's state thread saturated at about 7,500 decisions/s, plus the 2,000 cancellations a second that the workload
+adds. The check had 39% of its samples, encoding entries 14%, looking up the `requestId` 11%, and waking other threads 5-10%. Only
+the check has to be serial.
 
-| Share of the state thread | Work | Could move to |
-| --- | --- | --- |
-| 39% | the check | nowhere |
-| 14% | encoding the entry | an ordered encoder thread |
-| 11% | looking up the `requestId` in the archive | the HTTP thread, with the archive version as proof |
-| 5-10% | waking other threads | one wake-up for each batch |
+Each row compares a commit with its parent, alternately on 32 cores, with `bench --https --ramp-up 27 --warm-up 30`.
 
-The last three together would reach the target with little margin. They were not built: the first two touch the recovery from a
-failed entry and the idempotency of retries, and the capacity is already over 100 times the peak command rate.
+| Change | Offered commands/s | Decisions/s before | After |
+| --- | --- | --- | --- |
+| Encode and append on an ordered thread (0ef1230) | 10,000 | 7,073; 8,041; 8,652 | 9,652; 10,039; 10,095 |
+| Look up the keys of queued requests on another thread (f564a35) | 10,000 | 9,128; 9,478; 9,777 | 10,094; 9,917; 10,094 |
+| Read a retry's first reply there too, and encode responses to followers on the encoder thread (8f8538e) | 13,000 | 9,698; 8,033; 9,470 | 12,242; 9,728; 11,193 |
+
+The rows ran on different virtual machines. In the last one the host was busier during the parent's runs, which overstates the gain.
+
+- A lookup that the state thread waits for would add two thread hand-offs to every request. The prefetch is therefore optional:
+  the state thread repeats a lookup that has not finished. On a machine without a free core it gains nothing.
+- A failure to encode used to drop one input. It now stops the replica, as a failure to encode the same records for the archive
+  always did.
+- We considered a client that does not retry while the leader answers other requests. We kept its 50 ms rule and made a retry
+  cheap instead, which also helps with clients that we did not write.
+- Applying each entry twice costs 4% of the thread, and decoding telemetry 2-4% at this size. Neither was changed.
+
+The archive's compaction took 0.5 to 0.9 cores in these runs; see [archive](archive.md#compaction).

@@ -35,3 +35,17 @@ At storm rate it made no measurable difference: p50 4.2 ms and p99 12.1 ms with 
 The three warm-ups (replica, consensus and HTTP) each ran against stubs of the other layers. They are now one, which sends
 requests through the real routes to two replicas with real consensus, and starts [after the recovery](aot-cache.md).
 Its effect on a takeover is in [failure detection](failure-detection.md).
+
+## Idle checks
+
+At ten times the size and full load from the first second, the leader gave no answer for up to 240 ms. A profile showed the first
+checks filling the search caches of the real grid, in cold code. The warm-up cannot do that, because it has its own small grid.
+`IdleChecker` checks one random command in each 20 ms tick while no user sends any.
+
+| Tenfold without a ramp-up, alternately on 32 cores | Without | With |
+| --- | --- | --- |
+| First command, ms | 456, 264, 134 | 110, 43, 44 |
+| Failed of 9,100 requests in the first 15 s | 5,704; 1,683; 987 | 1,686; 813; 580 |
+
+The host was short of CPU time, most in the first pair: the virtual cores waited 7% to 89% as long as they ran. On a quiet host,
+an earlier commit without idle checks had 0 to 151 failures. So the rows show the direction, and that a cold start at this size needs free cores.

@@ -124,8 +124,11 @@ Two mistakes:
 
 **Against version 1.0**, on 48,000 commands at 20 and 420 stations and on the French grid, with silent stations, blackouts,
 islands and faults: no reason that 1.0 proved is missing, and no command that it permitted is refused. Of the 825 reasons
-that it left undecided, 459 were needless and 366 are now proven. The new search is not stronger in every case: an
-independent comparison found one opening in 10,500 commands at 420 stations that 1.0 permits and that is now undecided.
+that it left undecided, 459 were needless and 366 are now proven. An independent comparison found one opening in
+10,500 commands at 420 stations that 1.0 permits and that the new search left undecided. Our first guess was the lower step
+limit of the bounds, but they did not refute it even in 94,000 steps. The cause was the exploration of influence, shortened
+from 100,000 to 4,000 steps, after which every permit was searched. An undecided conflict now gets the full exploration and, if that
+excludes permits, 200,000 more steps. Exploring inside the first attempt's limit made another of 1,200 openings undecided.
 
 **Undecided refusals** with 10% silent stations, 0.5% bad quality and 1,000 standing permits
 (`CheckLatencyBenchmark --conditions SILENT --commands 20000 --seed N`):

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class ConflictFinder {
     private static final long BOUND_STEPS = 500;
     private static final long SHORT_SEARCH_STEPS = 60_000;
+    private static final long FULL_EXPLORATION_STEPS = 100_000;
+    private static final long SECOND_ATTEMPT_STEPS = 200_000;
 
     private final WhatIf whatIf;
     private final TopologyState state;
@@ -52,7 +54,18 @@ final class ConflictFinder {
         boolean includeEarthColor =
                 modes.isCheckedAnywhere(ReasonCode.EARTH_SPREAD) || modes.isCheckedAnywhere(ReasonCode.UNDEFINED_AREA);
         int[] devices = Influence.findPermitDevices(whatIf, movement, includeEarthColor);
-        return devices.length == 0 ? null : new ConflictFinder(whatIf, modes, movement, search).searchPermits(devices);
+        PermitConflict conflict =
+                devices.length == 0 ? null : new ConflictFinder(whatIf, modes, movement, search).searchPermits(devices);
+        if (conflict == null || conflict.finding().witness().isProven()) {
+            return conflict;
+        }
+        // The first exploration is short, and lists all permits if it does not finish. A full one may exclude this one.
+        int[] influencedDevices =
+                Influence.findPermitDevices(whatIf, movement, includeEarthColor, FULL_EXPLORATION_STEPS);
+        return influencedDevices.length == devices.length
+                ? conflict
+                : new ConflictFinder(whatIf, modes, movement, search.withTotalSteps(SECOND_ATTEMPT_STEPS))
+                        .searchPermits(influencedDevices);
     }
 
     private @Nullable PermitConflict searchPermits(int[] devices) {

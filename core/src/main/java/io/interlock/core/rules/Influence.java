@@ -56,11 +56,16 @@ final class Influence {
 
     /** Returns a superset of the devices whose outstanding commands can gain a violation from {@code movement}. */
     static int[] findPermitDevices(WhatIf whatIf, Movement movement, boolean includeEarthColor) {
-        Influence influence = new Influence(whatIf, movement);
         long stepBudget = Math.clamp(
                 STEPS_PER_PERMIT * whatIf.getState().getOutstandingDeviceCount(),
                 MIN_PERMIT_STEP_BUDGET,
                 MAX_PERMIT_STEP_BUDGET);
+        return findPermitDevices(whatIf, movement, includeEarthColor, stepBudget);
+    }
+
+    /** Returns the devices of all outstanding commands if the exploration needs more than {@code stepBudget}. */
+    static int[] findPermitDevices(WhatIf whatIf, Movement movement, boolean includeEarthColor, long stepBudget) {
+        Influence influence = new Influence(whatIf, movement);
         if (!influence.exploreWithin(stepBudget, () -> influence.addPermitRegions(includeEarthColor))) {
             influence.addNearestPermits();
             influence.points.addAll(IntList.of(whatIf.getState().listOutstandingDevices()));

@@ -58,10 +58,7 @@ class LargeGridTest {
     @ParameterizedTest
     @CsvSource({"40, 10", "40, 50", "40, 100", "1000, 90"})
     void decidesEveryOpening(int permitCount, int silentPercentage) {
-        while (state.getOutstandingDeviceCount() < permitCount) {
-            Command command = drawCommand(model.getSwitchCount());
-            issueIfPermitted(command, scenario.createChecker().checkCommand(command));
-        }
+        issueRandomPermits(permitCount);
         silenceStations(silentPercentage);
         random.ints(0, model.getSwitchCount())
                 .filter(device -> model.getSwitchKind(device).isLoadBreaking())
@@ -70,6 +67,18 @@ class LargeGridTest {
                 .forEach(device -> assertThat(
                                 getReasons(openDevice(model.getPoints().getId(device))))
                         .noneMatch(CommandChecker::isUndecided));
+    }
+
+    /** No search can finish in 100 steps, and the silent area is too large for the first exploration. */
+    @Test
+    void reportsNoUndecidedConflictWithAPermitOutsideTheInfluencedRegion() {
+        issueRandomPermits(10);
+        silenceStations(50);
+        CommandChecker checker = new CommandChecker(state, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE, 100);
+
+        assertThat(checker.checkCommand(openDevice("S404.132.BC.Q0").toCommand(model))
+                        .reasons())
+                .isEmpty();
     }
 
     /** A copy has neither an index nor stored cycles, so it finds every component by a search. */
@@ -91,6 +100,13 @@ class LargeGridTest {
             for (int count = 0; step == 2_500 && count < 10_000; count++) {
                 moveDevice(drawCommand(500));
             }
+        }
+    }
+
+    private void issueRandomPermits(int permitCount) {
+        while (state.getOutstandingDeviceCount() < permitCount) {
+            Command command = drawCommand(model.getSwitchCount());
+            issueIfPermitted(command, scenario.createChecker().checkCommand(command));
         }
     }
 

@@ -45,6 +45,11 @@ public final class WitnessSearch {
         return new WitnessSearch(whatIf, Math.min(stepsPerSearch, maxSteps), stepLimit - pathSearch.getStepCount());
     }
 
+    /** Returns a search with the same limit for each condition, and {@code totalSteps} from now on. */
+    public WitnessSearch withTotalSteps(long totalSteps) {
+        return new WitnessSearch(whatIf, stepsPerSearch, totalSteps);
+    }
+
     /** Returns a world that satisfies {@code condition}, or null if there is none. */
     public @Nullable Witness findWitness(Condition condition) {
         return findWitness(condition, List.of());
