@@ -83,7 +83,7 @@ breaker openings at 10% stale stations, 21 at 50% and all 60 at 100%, before and
 for load-breaking devices, and `OPENING_EXCEPTION` does not detect it. It was left as a documented limit: openings are
 deliberately subject to conflicts, and an issued permit ends within 30 s.
 
-## Final checks
+## Checks of version 1.0.0
 
 These runs follow the fixes above. They use the default options and seed 1, except that A has `--faults 100`.
 
@@ -133,6 +133,78 @@ small sample, and the margin is 0.7 s, so a busier machine may still miss the li
 `RECOVERY` needs a permit and one ready replica with all stations fresh. It does not limit the time until every replica is
 ready: in B, the one that had to copy the archive again took up to 8.8 s.
 
+## Checks after 1.0.0
+
+Default options and seed 1, on 24 reserved cores of the same machine.
+
+| | D |
+| --- | --- |
+| Commit | `8e75c2b` |
+| Result | **failed** `RECOVERY` |
+| Faults; duration | 200; 1,154 s |
+| Recovery: median, maximum | 0.04 s, 6.26 s |
+| Longest time without a permit, the fault included | 12.7 s |
+
+| Promise (cases / violations) | D |
+| --- | --- |
+| `DURABLE_DECISIONS` | 735,954 / 0 |
+| `ONE_VERSION_ORDER` | 144,129 / 0 |
+| `IDEMPOTENT_REQUESTS` | 250,353 / 0 |
+| `SAFE_PERMITS` | 65,069 / 0 |
+| `FRESH_READINGS` | 3,314 / 0 |
+| `OPENING_EXCEPTION` | 1,296 / 0 |
+| `NO_ACCIDENTS` | 56,752 / 0 |
+| `SINGLE_USE` | 42,105 / 0 |
+| `LOGGED_TIMELY_EXECUTION` | 28,376 / 0 |
+| `EXPIRY` | 1,049 / 0 |
+| `SECTION_CHANGE` | 1,183 / 0 |
+| `MODEL_CHANGE` | 51 / 0 |
+| `OVERRIDES` | 2,059 / 0 |
+| `TAGS` | 87,836 / 0 |
+| `AUDIT` | 11 / 0 |
+| `NO_CRASH` | 266,696 / 0 |
+| `RECOVERY` | 200 / 4 |
+| `PROGRESS` | 3 / 0 |
+
+D failed on all four `KILL_CLUSTER` faults: a permit took 3.5 to 5.1 s, and fresh readings of all stations 5.0 to 6.3 s.
+On the same commit, seeds 100,000 to 101,999 of the deterministic simulation passed, with 1,360,842 decisions.
+
+**`RECOVERY` is not comparable with runs A to C**, although its code and limit are unchanged. It starts earlier, because
+the HTTP port now opens about 3 s after the launch. It also ends earlier, because a leader now reports ready during its
+warm-up. In D, a follower that had finished its warm-up was ready only 8.0 to 8.8 s after `KILL_CLUSTER`, and 5.4 to 8.3 s
+after `BAD_DISK_SEQUENCE`. We accept the definition, because the promise is that service resumes and a permit is still
+required. The harness also builds the AOT cache first, so it no longer covers a restart without one.
+
+**`OPENING_EXCEPTION` is stricter.** It now fails on every reason that depends on an unknown reading, except
+`PERMIT_CONFLICT`, and the report counts those. Finding 4 remains: of D's 1,296 cases, 25 were accepted and 1,227 were
+refused by a conflict alone. Four in five conflicts arose with under 10% of the stations fresh, and only 7 were undecided.
+
+### Review of the exact rule search
+
+Temporary drivers ran on `bce12ab`, `740eedb` and `aec95e3`. Some runs used tiny budgets and parts, to force the fallbacks
+and the refinement. `EvaluatorPropertyTest` keeps a comparison on larger networks.
+
+| Comparison | Commands | Result |
+| --- | --- | --- |
+| Exhaustive oracle, 10 to 29 nodes | 1.29 million | equal reason codes |
+| Version 1.0.0, from 10 nodes to 420 stations, up to 90% silent and 40 permits | 1.50 million | no proven refusal was lost |
+| A long-lived state against a new one; on generated grids with overflows of the change log | the same | equal verdicts, texts included |
+| Newly permitted commands, against 1.0.0 with 100 times its budget | 873 | 662 confirmed, 211 still undecided, none refuted; random worlds for 49 of the 211 found no violation |
+
+Two openings that 1.0.0 permitted were refused as undecided, one of them with the tiny budgets. `audit verify` would report
+such a logged permit as a mismatch. The slowest check took 147 ms of CPU time against 46 ms, and the largest allocated 36 MB.
+Rings and meshes of unknown disconnectors fit a 512 KB stack; a ring of 20,000 took 0.8 s.
+
+### Rolling upgrade and AOT cache
+
+A cluster of 1.0.0 with 3 replicas and 100 stations was upgraded at 60 commands/s and 30,000 updates/s: replicas first to
+`bce12ab`, and gateways first to `740eedb`. Each run had nine pauses and one kill of the leader, seven of them in the mixed
+state. No request failed or took over 250 ms, and `audit verify` replayed all 9,648 and 9,623 decisions on each replica.
+A 1.0.0 leader logs a warning for each early request, which it cannot decode.
+
+A gateway started with an unwritable cache directory, and with a damaged and a stale cache. Two concurrent gateways created
+one cache, and a training process ended after its parent was killed.
+
 ## Planted bugs
 
 Each is a patched class ahead of the service's own, with 12 stations and two faults.
@@ -143,7 +215,11 @@ Each is a patched class ahead of the service's own, with 12 stations and two fau
 | Age from arrival | 12 `FRESH_READINGS`, 8 `SAFE_PERMITS` |
 | Reply before commit | 136 `DURABLE_DECISIONS`, 81 `ONE_VERSION_ORDER`, 30 `IDEMPOTENT_REQUESTS`, 10 `SINGLE_USE`, 1 `MODEL_CHANGE` |
 
-## Review of a changed test
+## Review of changed tests
 
 `DurabilityPromisesTest` now ignores `replayed` when it compares a reply with the logged decision. That is as strict for
 durability: the flag describes the reply to a retry, and every logged field is still compared.
+
+Since 1.0.0, `countGaps` in the gateway tests accepts overlapping ranges, which the protocol now sends on purpose.
+`CommandPathWarmUpTest` replaces the tests of two deleted warm-ups, and `LargeGridTest` the silent-grid case of
+`CommandCheckerTest`. `FailoverBenchmark` only gained a fault.
