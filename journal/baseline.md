@@ -31,3 +31,23 @@ Three alternating runs of the storm, blackout and islands scenarios on 32 cores 
 [performance](../docs/performance.md). An earlier series of 30 s storms had p99 6.1 to 7.8 ms, against 8.1 to 10.0 for the
 baseline. The gain has a price: the whole runs, start-up included, used 20% more CPU time than the baseline's (median
 1,140 s against 947 s). The longer warm-up and earlier compilation are the likely cause; it was not isolated.
+
+## The same traffic for both versions
+
+**Problem.** The baseline lacks most benchmarks and `--ramp-up`, and its `bench` does not warm up its client. Running each
+version's own tools would compare the tools too.
+
+| Option | Result |
+| --- | --- |
+| Today's `bench --cluster` against the baseline's `up` | Works. The update rate was infinite, because the old simulator's counters have no time |
+| Today's benchmarks, with the baseline's jars first on the class path | Works for the core. In `FailoverBenchmark` no replica started with all jars of both versions, and the workload did not start with none of today's core |
+| Branches for the baseline in today's benchmarks | Not built: they would stay in the code for one old commit |
+| A patch on the baseline that adds only what the benchmarks call | Chosen: `benchmarks/baseline.patch`. The tag never changes, so the patch always applies |
+
+`scripts/compare` combines the first two with the patch. Each version keeps its own simulator, JVM options and
+`GatewayBenchmark`, whose load is the same. `ConnectivityBenchmark` cannot run on the baseline, whose `PathSearch` has other
+parameters; its reference is DTree in the same JMH run. `VoidingRateTest` is the same file in both versions.
+
+Three failover runs of the baseline ended because a killed replica did not return. The two whose logs we kept could not bind
+their port: those hosts took ephemeral ports from 16384 to 32767, which overlaps the range of `PortAllocator`. We reserved
+the ports and repeated the runs.

@@ -39,14 +39,17 @@ All links returned when the load ended. We kept the timeout: such a gateway is t
 - **Power loss** of the leader, a follower, two replicas, a site and all replicas lost no decision.
 - **A power cut of all replicas** at first took 8.1 s from launch to a permit, because the HTTP port opened after the
   warm-up. Serving during the warm-up gave 5.5, 6.1, 7.0 and 8.0 s. In the fastest run, 4.9 s passed before the election.
+  With the AOT cache and the warm-up after the recovery (bce12ab), three cuts took 5.0, 3.8 and 4.4 s.
 - **A full disk** stopped its replica with a clear message. In one run no write failed during the 14 s of the fault, so it tested nothing; a longer fault on the same build stopped the replica after 15 s.
 - **A leader that reached its followers but no gateway** stayed the leader, with all stations unknown, for the whole
   partition. It now hands over, and the longest time without a permit was 1.3 s.
 - **A wall clock five days ahead** for 8 s left those decisions at the top of the list. Lists are now in log order.
 - **A destroyed leader host** was replaced under load. The new one copied 84,000 decisions, and was ready 17 s after launch.
 - **Failover between sites** needs five sequential round trips after the timeout: pre-vote, vote, two commits and the request.
-  At 20 ms, five cut-offs of the leader delayed 12 of 10,780 answers beyond 250 ms, to at most 347 ms. Merging the two
-  commits would save one round trip; we did not try it.
+  At 20 ms, five cut-offs of the leader delayed 12 of 10,780 answers beyond 250 ms, to at most 347 ms. With fewer round trips
+  (bce12ab), six of seven takeovers took 70 to 115 ms from the timeout. In the seventh, a second candidate deposed the
+  winner, and 8 of 14,637 answers took up to 316 ms. After the fix a74e6d8, 12 takeovers needed one term each, and the slowest
+  of 50,128 answers took 182 ms.
 
 ## The deployment guide
 
@@ -72,6 +75,29 @@ the gateways.
 
 On 32cd279, one run killed the leader, rebuilt it from an empty disk in 21 s, and killed a gateway. The longest gap was
 125 ms, and 0.6% of the commands were shed. Starting a flight recording on a leader with a 50 ms timeout caused an election.
+
+| Commit | Highest rate with 2, 4 and 8 gateways at which each 1 s sample had all stations fresh (M updates/s) |
+| --- | --- |
+| release 1.0.0 | none, 1.5, 12 (the highest step) |
+| bce12ab: probes carry the TCP acknowledgement, half the watermarks | 0.15, 6, 12 (the highest step) |
+| e378381: native epoll, on other hosts | 0.15, 6, 20 (the simulator's limit) |
+
+The loss counter is stricter than samples: on e378381 it showed 31 and 8 short losses at the rates for 2 and 4 gateways.
+Latency hides a saturated gateway too. With four, every answer came within 250 ms, yet up to half of the dispatched commands moved no device.
+
+## Tenfold for more than ten minutes
+
+Runs of 80 s had hidden two defects of release 1.0.0, which a run of 33 minutes showed.
+
+- **Two elections, in minutes 11 and 14.** The leader's G1 Remark pauses took 416 and 686 ms, against 4 to 40 ms otherwise.
+  We first suspected the marking of a long linked list. The log showed the heap growing in those two pauses
+  (`1960M->1732M(2628M)`): marking had started with the heap nearly full, `MinHeapFreeRatio` then expanded it, and
+  `AlwaysPreTouch` touched 500 MB within the pause. With only `MinHeapFreeRatio=0`, set in the running processes, the next 14
+  minutes had no pause over 38 ms. With the fixed heap of [jvm-options](jvm-options.md), 15 minutes had none over 40 ms.
+- **0.4% of the commands got 429**, in bursts. Held permits expire and are renewed in a wave of 30 s, so decisions swing
+  between 1,050 and 2,200 a second. At the peak the state thread saturated, and the client's retries added up to 750
+  replays a second to it. On de61565, which answers retries on other threads, none of 945,505 commands and dispatches failed.
+  That commit also had another socket layer, so the gain is not isolated.
 
 ## A storm after a quiet period
 
