@@ -28,3 +28,28 @@ itself before its sync, 4. Scripted tests caught these too. Voting before the sy
 
 **Cost.** With one of three replicas down, restarting another stops service until the third returns. The survivors cannot tell this
 from the case in which the restarted one has forgotten a later leader.
+
+## A failed fault check after the faster start
+
+With the AOT cache and the single warm-up, the HTTP port opened about 7 s earlier, on colder code. All four `KILL_CLUSTER` faults
+of the next check missed the 5 s that count from that moment: 5.0 to 6.3 s. Logs and CPU times of each thread showed five causes.
+
+| Cause | Change |
+| --- | --- |
+| IEC 104 stations became fresh 0.7 s after the others, because the leader waited for a stream that had ended with its gateway | It waits only if a fresh reading or a dispatched command depends on that stream |
+| The warm-up started while stations were still arriving | It starts once their count has stopped rising. The catalog is encoded during the replay |
+| Only the leader was ready during the warm-up, which left a load balancer one replica for 4 s | After an outage all replicas are ready, as they were in 1.0.0. Otherwise none is, not even the leader |
+| Cold checks on the still unknown grid took 50 to 430 ms each, and held up telemetry for over 1 s | A slow pass in the first 2 s after a jump of log time suspends requests for 750 ms |
+| Optimizing compilers used 15 of 24 cores, because each of seven JVMs sized its pool for the whole machine | A cluster on one machine divides the cores among its services |
+
+`scripts/fault-check --kinds KILL_CLUSTER` on 24 cores, one run each, with the changes added in order. The first run shared the machine
+with more other work.
+
+| Changes | Faults | Median / longest recovery, s |
+| --- | --- | --- |
+| The first three, whose separate gains were not measured | 5 | 5.4 / 7.1 |
+| The suspension | 3 | 4.2 / 4.6 |
+| The compiler threads | 5 | 3.1 / 3.8 |
+
+The price of the suspension: in those 2 s an opening can wait 750 ms longer. Opening the HTTP port later would also have passed
+the check, but only by moving its clock.

@@ -123,7 +123,7 @@ public final class ClusterInitializer {
                 null);
         Path file = directory.getReplicaFile(replica);
         Json.write(file, configuration);
-        JvmOptions.writeForReplica(file, replica, model);
+        JvmOptions.writeForReplica(file, deployment, model);
         issuer.writeTlsFiles(file.resolveSibling(TLS_DIRECTORY), List.of(identity), List.of(replica.hostName()));
     }
 
@@ -139,7 +139,7 @@ public final class ClusterInitializer {
                         gateway.getHttpAddress(),
                         null,
                         null));
-        JvmOptions.writeForService(file, gateway, model);
+        JvmOptions.writeForService(file, deployment, model);
         issuer.writeTlsFiles(
                 file.resolveSibling(TLS_DIRECTORY),
                 List.of(new Identity(Identity.Role.GATEWAY, gateway.id())),

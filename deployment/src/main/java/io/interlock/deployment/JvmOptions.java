@@ -5,6 +5,8 @@ import io.interlock.deployment.Deployment.Host;
 import io.interlock.protocol.codec.FileAccess;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The JVM argument file {@code NAME.jvm} beside each configuration file {@code NAME.json}. The launcher reads it. The
@@ -51,8 +53,8 @@ final class JvmOptions {
     private static final String TRIM_OPTION =
             Runtime.version().feature() < 22 ? "" : "-XX:TrimNativeHeapInterval=15000\n";
 
-    /** Two for each process of a cluster on one machine. */
-    private static final int MIN_CORES_FOR_DEFAULT_COMPILER_THREADS = 12;
+    private static final int MIN_COMPILER_THREADS = 2;
+    private static final int MAX_COMPILER_THREADS = 12;
 
     private static final int MAX_YOUNG_GENERATION_MB = 256;
     private static final int MAX_SMALL_PROCESS_STATIONS = 10;
@@ -64,25 +66,25 @@ final class JvmOptions {
                 configurationFile.getFileName().toString().replace(".json", ".jvm"));
     }
 
-    static void writeForReplica(Path configurationFile, Host host, ModelDefinition model) {
+    static void writeForReplica(Path configurationFile, Deployment deployment, ModelDefinition model) {
         int heapMb = computeTargetHeapMb(model);
         writeOptions(
                 configurationFile,
                 COLLECTOR_OPTIONS
                         + EARLY_COMPILATION_OPTIONS
-                        + selectCompilerOptions(host)
+                        + selectCompilerOptions(deployment)
                         + TRIM_OPTION
                         + formatHeapOptions(heapMb / 3, heapMb)
                         + FIXED_HEAP_OPTIONS
                         + "-Xms%dm\n".formatted(heapMb));
     }
 
-    static void writeForService(Path configurationFile, Host host, ModelDefinition model) {
+    static void writeForService(Path configurationFile, Deployment deployment, ModelDefinition model) {
         int heapMb = computeTargetHeapMb(model);
         writeOptions(
                 configurationFile,
                 COLLECTOR_OPTIONS
-                        + selectCompilerOptions(host)
+                        + selectCompilerOptions(deployment)
                         + formatHeapOptions(heapMb / 6, heapMb)
                         + "-Xms%dm\n".formatted(heapMb / 2));
     }
@@ -95,10 +97,14 @@ final class JvmOptions {
                         : COLLECTOR_OPTIONS + "-Xmn128m\n-Xms384m\n-Xmx2g\n");
     }
 
-    /** Each JVM sizes its compiler for the whole machine, so a cluster on one small machine would starve its own threads. */
-    private static String selectCompilerOptions(Host host) {
-        return host.isLoopback() && Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_DEFAULT_COMPILER_THREADS
-                ? "-XX:CICompilerCount=2\n"
+    /** Each JVM sizes its compiler for the whole machine, so a cluster on one machine would starve its own threads. */
+    private static String selectCompilerOptions(Deployment deployment) {
+        List<Host> hosts = Stream.concat(deployment.replicas().stream(), deployment.gateways().stream())
+                .toList();
+        int coresPerService = Runtime.getRuntime().availableProcessors() / hosts.size();
+        return hosts.stream().allMatch(Host::isLoopback)
+                ? "-XX:CICompilerCount=%d\n"
+                        .formatted(Math.clamp(coresPerService, MIN_COMPILER_THREADS, MAX_COMPILER_THREADS))
                 : "";
     }
 

@@ -15,7 +15,7 @@ final class ReplicaReadiness {
 
     private ReplicaReadiness() {}
 
-    /** Waits until {@code replicaId} is ready and sees all stations fresh. {@code failureCheck} throws to end the wait. */
+    /** Waits until {@code replicaId} is warm and sees all stations fresh. {@code failureCheck} throws to end the wait. */
     static void waitUntilReady(ClusterFile clusterFile, String replicaId, Runnable failureCheck) {
         List<String> urls = clusterFile.replicas().stream()
                 .filter(replica -> replica.id().equals(replicaId))
@@ -28,7 +28,9 @@ final class ReplicaReadiness {
             while (true) {
                 String problem = client.openSession(clusterFile.getToken("supervisor1"))
                         .getStatus()
-                        .thenApply(status -> status.ready() && status.freshStationCount() == status.stationCount()
+                        .thenApply(status -> status.ready()
+                                        && status.detail().isEmpty()
+                                        && status.freshStationCount() == status.stationCount()
                                 ? ""
                                 : "%d of %d stations are fresh. %s"
                                         .formatted(status.freshStationCount(), status.stationCount(), status.detail()))

@@ -77,7 +77,7 @@ public final class SimulatedField {
         boolean isSingleProcess = stations.size() <= settings.stationsPerProcess();
         Map<String, Path> files = new LinkedHashMap<>();
         Path gridFile = writeConfiguration(simulator.id(), grid, isSingleProcess ? stations : List.of(), settings);
-        JvmOptions.writeForService(gridFile, simulator, model);
+        JvmOptions.writeForService(gridFile, deployment, model);
         files.put(simulator.id(), gridFile);
         for (int start = 0; !isSingleProcess && start < stations.size(); start += settings.stationsPerProcess()) {
             String name = "stations" + files.size();

@@ -101,7 +101,7 @@ public final class Replica implements LogListener {
         return replica;
     }
 
-    /** While {@code isWarmingUp}, a follower answers requests but reports that it is not ready. Thread-safe. */
+    /** While {@code isWarmingUp}, the replica answers requests, but is ready only after an outage. Thread-safe. */
     public void setWarmingUp(boolean isWarmingUp) {
         statusTracker.setWarmingUp(isWarmingUp);
         environment.log().setLeaderTimeoutExtended(isWarmingUp);

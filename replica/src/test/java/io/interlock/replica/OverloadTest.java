@@ -106,7 +106,18 @@ class OverloadTest {
     }
 
     @Test
+    void suspendsRequestsLongerWhileStationsReportAfterAnOutage() {
+        leader.setDecisionDurationMs(30);
+
+        assertThat(awaitFailures(submitCommands(leader, "alice", Action.CLOSE, 2)))
+                .isEmpty();
+
+        assertThat(getIdleTimeNs()).isEqualTo(MILLISECONDS.toNanos(750));
+    }
+
+    @Test
     void suspendsRequestsForHalfTheDurationOfASlowPass() {
+        world.runFor(MILLISECONDS.toNanos(2_000));
         leader.setDecisionDurationMs(30);
 
         assertThat(awaitFailures(submitCommands(leader, "alice", Action.CLOSE, 2)))

@@ -177,6 +177,15 @@ public final class InterlockState {
         return stream.coverage() == StationStream.Coverage.NONE ? null : stream.epoch();
     }
 
+    /** As {@link #findStationEpoch}, but null if neither a fresh reading nor a dispatched command depends on the epoch. */
+    public @Nullable Long findEpochInUse(String station) {
+        int index = getModel().getStations().findIndex(station);
+        boolean isInUse = index != IdIndex.ABSENT
+                && (getStationLink(index).status() == StationLink.Status.FRESH
+                        || !getTables().permits().getDevicesInField(index).isEmpty());
+        return isInUse ? findStationEpoch(station) : null;
+    }
+
     public List<Permit> getOutstandingPermits() {
         return getTables().permits().getPermits().stream()
                 .map(TrackedPermit::getPermit)

@@ -49,6 +49,17 @@ class TelemetryTest {
     }
 
     @Test
+    void needsTheEpochOfAStaleStationOnlyForADispatchedCommand() {
+        assertAccepted(interlock.dispatchPermit(interlock.requestPermit("alice", "c.Q0", CLOSE)));
+        assertThat(interlock.getState().findEpochInUse("B")).isNotNull();
+
+        interlock.advanceSilently(2_001);
+
+        assertThat(interlock.getState().findEpochInUse("B")).isNull();
+        assertThat(interlock.getState().findEpochInUse("C")).isNotNull();
+    }
+
+    @Test
     void logsNothingForDuplicates() {
         StationReport closing = interlock.createChangeReport("c.Q0", PointValue.CLOSED);
         StationReport opening = interlock.createChangeReport("c.Q0", PointValue.OPEN);

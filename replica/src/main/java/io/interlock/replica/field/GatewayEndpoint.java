@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.state.Effects;
+import io.interlock.core.state.InterlockState;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
@@ -44,6 +45,7 @@ public final class GatewayEndpoint implements CommitListener {
     private final Map<String, GatewaySession> sessionByGateway = new TreeMap<>();
 
     private @Nullable Leadership leadership;
+    private @Nullable CatalogProvider cachedCatalog;
     private long nextProblemLogNs;
     private long heartbeatsWithoutContact = ISOLATED_HEARTBEATS;
 
@@ -75,7 +77,7 @@ public final class GatewayEndpoint implements CommitListener {
         leadership = createLeadership(
                 sequencer,
                 new StreamSelector(
-                        station -> sequencer.getSpeculativeState().findStationEpoch(station), this::requestSnapshot));
+                        station -> sequencer.getSpeculativeState().findEpochInUse(station), this::requestSnapshot));
         initializeSessions(sessionByGateway.values());
     }
 
@@ -104,8 +106,13 @@ public final class GatewayEndpoint implements CommitListener {
         sendCommands(effects.fieldCommands(), sessionByGateway.values());
     }
 
+    /** Encodes the catalog during the replay, because restarted gateways can report nothing before they have it. */
     @Override
-    public void onSnapshotInstalled(long networkVersion) {}
+    public void onSnapshotInstalled(long networkVersion) {
+        if (context.committed().getState().isBootstrapped()) {
+            context.environment().backgroundExecutor().execute(getCurrentCatalog()::encodeCatalog);
+        }
+    }
 
     void addSession(GatewaySession session) {
         GatewaySession replaced = sessionByGateway.put(session.getGatewayId(), session);
@@ -133,11 +140,15 @@ public final class GatewayEndpoint implements CommitListener {
     }
 
     private Leadership createLeadership(Sequencer sequencer, StreamSelector streams) {
-        return new Leadership(
-                sequencer,
-                new CatalogProvider(
-                        context.committed().getState(), context.settings().liveVoltagePercent()),
-                streams);
+        return new Leadership(sequencer, getCurrentCatalog(), streams);
+    }
+
+    private CatalogProvider getCurrentCatalog() {
+        InterlockState state = context.committed().getState();
+        if (cachedCatalog == null || !cachedCatalog.describesModelOf(state)) {
+            cachedCatalog = new CatalogProvider(state, context.settings().liveVoltagePercent());
+        }
+        return cachedCatalog;
     }
 
     private void handleBatch(Leadership leader, GatewaySession session, ReportBatch batch, int frameBytes) {

@@ -43,7 +43,12 @@ final class StreamSelector {
         }
     }
 
-    /** {@code snapshotRequester} takes a gateway id and a station id. */
+    /**
+     * Creates a selector that has not chosen any gateway.
+     *
+     * @param appliedEpochLookup returns the epoch of a station that is worth waiting for, or null if any will do
+     * @param snapshotRequester takes a gateway id and a station id
+     */
     StreamSelector(Function<String, @Nullable Long> appliedEpochLookup, BiConsumer<String, String> snapshotRequester) {
         this.appliedEpochLookup = appliedEpochLookup;
         this.snapshotRequester = snapshotRequester;

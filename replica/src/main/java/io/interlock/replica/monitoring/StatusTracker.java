@@ -35,6 +35,10 @@ public final class StatusTracker implements CommitListener {
     private volatile StateSummary stateSummary = new StateSummary(0, 0, 0, null);
     private volatile FieldSummary fieldSummary = new FieldSummary(0, 0, 0, 0, 0);
     private volatile boolean isWarmingUp;
+
+    /** After an outage of the cluster no replica is warm, so a load balancer has no better one to choose. */
+    private volatile boolean hasSeenOutage;
+
     private boolean hasFieldChanged;
 
     /** The last entry was created no earlier than {@code createdNs} on the local clock. */
@@ -93,6 +97,9 @@ public final class StatusTracker implements CommitListener {
         }
         stateSummary = new StateSummary(
                 state.getVersion(), state.getLogTimeMs(), state.getOutstandingPermitCount(), createdNs);
+        if (fieldSummary.freshStationCount() == 0 && hasRecentState()) {
+            hasSeenOutage = true;
+        }
     }
 
     /** Call on the state thread. The cost is linear in stations and outstanding permits. */
@@ -139,7 +146,7 @@ public final class StatusTracker implements CommitListener {
                 replication.leaderId(),
                 replication.term(),
                 replication.incarnation(),
-                replication.isReady() && detail.isEmpty(),
+                replication.isReady() && hasQuorum && (!isWarmingUp || hasSeenOutage),
                 hasQuorum,
                 detail,
                 ageMs,
@@ -163,8 +170,7 @@ public final class StatusTracker implements CommitListener {
         if (!hasQuorum) {
             return "no entry of the last " + MAX_STATE_AGE_MS + " ms has been applied";
         }
-        // The leader decides every request anyway, so avoiding it gains nothing.
-        return isWarmingUp && replication.role() != ReplicationStatus.Role.LEADER ? "warming up" : "";
+        return isWarmingUp ? "warming up" : "";
     }
 
     private static boolean isRecent(@Nullable Long ageMs) {

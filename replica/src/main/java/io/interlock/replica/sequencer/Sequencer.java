@@ -39,6 +39,11 @@ public final class Sequencer {
     private static final long SLOW_PASS_NS = MILLISECONDS.toNanos(25);
     private static final long MAX_SUSPENSION_NS = MILLISECONDS.toNanos(100);
 
+    /** After a jump of log time every reading has expired, and the stations report again within this period. */
+    private static final long RECOVERY_PERIOD_NS = MILLISECONDS.toNanos(2_000);
+
+    private static final long RECOVERY_SUSPENSION_NS = MILLISECONDS.toNanos(750);
+
     /** Behind a backlog, a request that has waited this long would be answered late, and would make later ones late. */
     private static final long MAX_QUEUE_DELAY_MS = 200;
 
@@ -51,6 +56,7 @@ public final class Sequencer {
     private final SpeculativeState speculative;
     private final FairQueue<QueuedRequest> queue;
     private final ReceiptPrefetcher receipts;
+    private final long termStartNs;
 
     private boolean isPassScheduled;
     private boolean areRequestsSuspended;
@@ -67,6 +73,7 @@ public final class Sequencer {
     public Sequencer(ReplicaContext context, LogClock clock, long incarnation) {
         this.context = context;
         this.clock = clock;
+        termStartNs = context.getLoop().getMonotonicTimeNs();
         pipeline = new AppendPipeline(context, clock.term());
         speculative = new SpeculativeState(context, clock, pipeline);
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
@@ -161,7 +168,9 @@ public final class Sequencer {
         }
         pipeline.appendOpenBatch();
         long durationNs = context.getLoop().getMonotonicTimeNs() - startNs;
-        if (durationNs > SLOW_PASS_NS && canDecideRequest()) {
+        if (durationNs > SLOW_PASS_NS && clock.hasJumped() && startNs - termStartNs < RECOVERY_PERIOD_NS) {
+            suspendRequests(RECOVERY_SUSPENSION_NS);
+        } else if (durationNs > SLOW_PASS_NS && canDecideRequest()) {
             suspendRequests(Math.min(durationNs / 2, MAX_SUSPENSION_NS));
         } else if (canDecideRequest()) {
             schedulePass();

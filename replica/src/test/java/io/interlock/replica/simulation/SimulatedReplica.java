@@ -44,7 +44,7 @@ public final class SimulatedReplica {
     private MemoryStore historyStore = new MemoryStore();
     private SimulatedProcess process;
     private ReplicaEnvironment environment;
-    private ReplicaService service;
+    private Replica replica;
     private long decisionDurationMs;
 
     SimulatedReplica(SimulatedWorld world, String id, Map<String, String> peerAddresses, List<LogObserver> observers) {
@@ -76,7 +76,7 @@ public final class SimulatedReplica {
     }
 
     public ReplicaService getService() {
-        return service;
+        return replica.getService();
     }
 
     public Archive getArchive() {
@@ -94,7 +94,7 @@ public final class SimulatedReplica {
     }
 
     public boolean isReady() {
-        return process.isAlive() && service.getStatus().ready();
+        return process.isAlive() && getService().getStatus().ready();
     }
 
     /** Starts a process, unless one is running. Its wall clock is wrong by up to a day. */
@@ -134,8 +134,13 @@ public final class SimulatedReplica {
                 (message, cause) -> world.schedule(0, () -> {
                     throw new AssertionError(id + " stopped: " + message, cause);
                 }));
-        service = Replica.start(ReplicaSettings.of(id, getGatewayAddress()), environment)
-                .getService();
+        replica = Replica.start(ReplicaSettings.of(id, getGatewayAddress()), environment);
+    }
+
+    /** Starts a process whose warm-up never ends. */
+    public void startWarmingUp() {
+        start();
+        replica.setWarmingUp(true);
     }
 
     public void cutPower() {

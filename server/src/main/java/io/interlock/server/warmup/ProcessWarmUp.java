@@ -12,6 +12,7 @@ import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.protocol.http.Problem;
 import io.interlock.replica.ReplicaService;
+import io.interlock.replica.ReplicaStatus;
 import io.interlock.replica.peer.PeerMessage;
 import java.time.Duration;
 import java.util.Map;
@@ -62,12 +63,17 @@ public final class ProcessWarmUp {
         CodecPreloader.preloadJsonTypes(Request.class, Resource.class, Problem.class);
     }
 
+    /** Waits until all stations are fresh, or no further one has become fresh for {@code freshnessTimeout}. */
     static void waitUntilFresh(ReplicaService service, Duration quorumTimeout, Duration freshnessTimeout) {
         waitUntil(() -> service.getStatus().hasQuorum(), quorumTimeout);
-        waitUntil(
-                () -> service.getStatus().freshStationCount()
-                        == service.getStatus().stationCount(),
-                freshnessTimeout);
+        int previousCount = -1;
+        ReplicaStatus status = service.getStatus();
+        while (status.freshStationCount() > previousCount && status.freshStationCount() < status.stationCount()) {
+            int count = status.freshStationCount();
+            waitUntil(() -> service.getStatus().freshStationCount() > count, freshnessTimeout);
+            previousCount = count;
+            status = service.getStatus();
+        }
     }
 
     private static void waitUntil(BooleanSupplier condition, Duration timeout) {

@@ -54,6 +54,23 @@ class ScriptedExecutionTest {
     }
 
     @Test
+    void warmUpDelaysReadinessExceptAfterAnOutage() {
+        SimulatedReplica follower = group.getFollowers().getFirst();
+        follower.cutPower();
+        follower.startWarmingUp();
+        cluster.runForMs(3_000);
+
+        assertThat(follower.getService().getStatus().detail()).isEqualTo("warming up");
+        assertThat(follower.isReady()).isFalse();
+
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        group.getReplicas().forEach(SimulatedReplica::startWarmingUp);
+        cluster.runForMs(3_000);
+
+        assertThat(group.areAllReady()).isTrue();
+    }
+
+    @Test
     void permitExpiresInRealTimeWhileAllReplicasArePaused() {
         String permitId = submitClose("A.SPARE", false).permitId();
         CompletableFuture<Resource> queuedDispatch = group.getLeader()
