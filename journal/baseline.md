@@ -51,3 +51,26 @@ parameters; its reference is DTree in the same JMH run. `VoidingRateTest` is the
 Three failover runs of the baseline ended because a killed replica did not return. The two whose logs we kept could not bind
 their port: those hosts took ephemeral ports from 16384 to 32767, which overlaps the range of `PortAllocator`. We reserved
 the ports and repeated the runs.
+
+## Against e378381
+
+Both versions ran alternately on the same 8-core AMD EPYC virtual machine; for failover, each pair had its own.
+
+| Figure, in three runs | e378381 | Baseline |
+| --- | --- | --- |
+| First command, ms | 58, 49, 49 | 253, 233, 273 |
+| Leader killed 30 times: median gap / slowest answer, ms | 64/105, 82/169, 70/150 | 282/858, 239/829, 298/1,119 |
+| Leader paused | 59/68, 62/92, 57/73 | 124/354, 117/262, 126/294 |
+| Leader cut off | 76/120, 57/69, 56/59 | 121/351, 119/328, 120/318 |
+| Gateway killed | 18/58, 9/59, 16/71 | 9/72, 9/27, 11/32 |
+| Extra elections in these 360 faults | 1 | 4 |
+| Change to decision, p99, ms | 23.9, 21.1, 27.3 | 30.9, 30.7, 26.4 |
+| Check at 420 stations, p50 / p99, us | 7.2/194, 9.4/245, 6.0/191 | 21.5/300, 14.6/179, 13.8/195 |
+| Check on the French grid | 7.9/76, 14.0/179, 12.4/147 | 18.5/246, 18.7/270, 18.3/225 |
+| Check at 4,200 stations | 7.3/109, 7.5/108, 7.7/133 | 16.9/101, 13.9/95, 15.4/105 |
+| Undecided refusals with 1,000 permits, seeds 1 to 3, % | 0, 0, 0 | 0.94, 1.9, 3.3 |
+| The same on the French grid | 0.004, 0, 0.13 | 6.8, 1.6, 2.3 |
+| Gateway at 420 stations, M updates/s for each core | 11.1, 10.6, 9.6 | 10.2, 8.6, 8.5 |
+| Gateway at 4,200 stations | 1.06, 1.01, 1.06 | 0.91, 0.93, 0.98 |
+
+The check's median halved, but on generated grids its p99 is no better than the baseline's.

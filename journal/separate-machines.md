@@ -78,7 +78,7 @@ On 32cd279, one run killed the leader, rebuilt it from an empty disk in 21 s, an
 
 | Commit | Highest rate with 2, 4 and 8 gateways at which each 1 s sample had all stations fresh (M updates/s) |
 | --- | --- |
-| release 1.0.0 | none, 1.5, 12 (the highest step) |
+| before release 1.0.0 | none, 1.5, 12 (the highest step) |
 | bce12ab: probes carry the TCP acknowledgement, half the watermarks | 0.15, 6, 12 (the highest step) |
 | e378381: native epoll, on other hosts | 0.15, 6, 20 (the simulator's limit) |
 
