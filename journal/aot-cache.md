@@ -25,7 +25,7 @@ From the launch until a leader has applied its log, with 420 stations and no gat
 
 We guessed that class loading dominated. Compilation does, and JDK 25 caches no compiled code, so the cache helps only once
 the warm-up is out of the way. A lower priority starves C1 too. The thresholds and the inlining stay, because they serve
-the steady state. Two compiler threads apply only to a loopback cluster on fewer than 12 cores.
+the steady state. Only a loopback cluster [limits its compiler threads](recovery.md#a-failed-fault-check-after-the-faster-start).
 
 ## Replay
 
