@@ -137,69 +137,77 @@ ready: in B, the one that had to copy the archive again took up to 8.8 s.
 
 Default options and seed 1, on 24 reserved cores of the same machine.
 
-| | D |
-| --- | --- |
-| Commit | `8e75c2b` |
-| Result | **failed** `RECOVERY` |
-| Faults; duration | 200; 1,154 s |
-| Recovery: median, maximum | 0.04 s, 6.26 s |
-| Longest time without a permit, the fault included | 12.7 s |
+| | D | E |
+| --- | --- | --- |
+| Commit | `8e75c2b` | `4fb4dd1` |
+| Result | **failed** `RECOVERY` | passed |
+| Faults; duration | 200; 1,154 s | 200; 1,084 s |
+| Recovery: median, maximum | 0.04 s, 6.26 s | 0.04 s, 3.80 s |
+| Longest time without a permit, the fault included | 12.7 s | 10.7 s |
 
-| Promise (cases / violations) | D |
-| --- | --- |
-| `DURABLE_DECISIONS` | 735,954 / 0 |
-| `ONE_VERSION_ORDER` | 144,129 / 0 |
-| `IDEMPOTENT_REQUESTS` | 250,353 / 0 |
-| `SAFE_PERMITS` | 65,069 / 0 |
-| `FRESH_READINGS` | 3,314 / 0 |
-| `OPENING_EXCEPTION` | 1,296 / 0 |
-| `NO_ACCIDENTS` | 56,752 / 0 |
-| `SINGLE_USE` | 42,105 / 0 |
-| `LOGGED_TIMELY_EXECUTION` | 28,376 / 0 |
-| `EXPIRY` | 1,049 / 0 |
-| `SECTION_CHANGE` | 1,183 / 0 |
-| `MODEL_CHANGE` | 51 / 0 |
-| `OVERRIDES` | 2,059 / 0 |
-| `TAGS` | 87,836 / 0 |
-| `AUDIT` | 11 / 0 |
-| `NO_CRASH` | 266,696 / 0 |
-| `RECOVERY` | 200 / 4 |
-| `PROGRESS` | 3 / 0 |
+| Promise (cases / violations) | D | E |
+| --- | --- | --- |
+| `DURABLE_DECISIONS` | 735,954 / 0 | 689,263 / 0 |
+| `ONE_VERSION_ORDER` | 144,129 / 0 | 134,985 / 0 |
+| `IDEMPOTENT_REQUESTS` | 250,353 / 0 | 236,495 / 0 |
+| `SAFE_PERMITS` | 65,069 / 0 | 58,698 / 0 |
+| `FRESH_READINGS` | 3,314 / 0 | 3,112 / 0 |
+| `OPENING_EXCEPTION` | 1,296 / 0 | 1,278 / 0 |
+| `NO_ACCIDENTS` | 56,752 / 0 | 51,280 / 0 |
+| `SINGLE_USE` | 42,105 / 0 | 38,161 / 0 |
+| `LOGGED_TIMELY_EXECUTION` | 28,376 / 0 | 25,640 / 0 |
+| `EXPIRY` | 1,049 / 0 | 990 / 0 |
+| `SECTION_CHANGE` | 1,183 / 0 | 1,167 / 0 |
+| `MODEL_CHANGE` | 51 / 0 | 48 / 0 |
+| `OVERRIDES` | 2,059 / 0 | 1,795 / 0 |
+| `TAGS` | 87,836 / 0 | 79,349 / 0 |
+| `AUDIT` | 11 / 0 | 11 / 0 |
+| `NO_CRASH` | 266,696 / 0 | 247,323 / 0 |
+| `RECOVERY` | 200 / 4 | 200 / 0 |
+| `PROGRESS` | 3 / 0 | 3 / 0 |
 
 D failed on all four `KILL_CLUSTER` faults: a permit took 3.5 to 5.1 s, and fresh readings of all stations 5.0 to 6.3 s.
-On the same commit, seeds 100,000 to 101,999 of the deterministic simulation passed, with 1,360,842 decisions.
+E follows [the fixes](recovery.md#a-failed-fault-check-after-the-faster-start). Its four took 3.0 to 3.8 s, or about 5.0 to
+6.2 s from the launch of the processes. Seeds 100,000 to 101,999 of the deterministic simulation passed on both commits.
 
 **`RECOVERY` is not comparable with runs A to C**, although its code and limit are unchanged. It starts earlier, because
-the HTTP port now opens about 3 s after the launch. It also ends earlier, because a leader now reports ready during its
-warm-up. In D, a follower that had finished its warm-up was ready only 8.0 to 8.8 s after `KILL_CLUSTER`, and 5.4 to 8.3 s
-after `BAD_DISK_SEQUENCE`. We accept the definition, because the promise is that service resumes and a permit is still
+the HTTP port now opens 2 to 3 s after the launch. It also ends earlier, because after an outage a replica (in D, only the
+leader) reports ready during its warm-up. After `KILL_CLUSTER`, the first follower was warm at 8.0 to 8.8 s in D, and the
+first replica at 6.0 to 7.0 s in E. We accept the definition, because the promise is that service resumes and a permit is still
 required. The harness also builds the AOT cache first, so it no longer covers a restart without one.
 
 **`OPENING_EXCEPTION` is stricter.** It now fails on every reason that depends on an unknown reading, except
 `PERMIT_CONFLICT`, and the report counts those. Finding 4 remains: of D's 1,296 cases, 25 were accepted and 1,227 were
 refused by a conflict alone. Four in five conflicts arose with under 10% of the stations fresh, and only 7 were undecided.
+In E, 40 of 1,278 were accepted, 1,192 were refused by a conflict alone, and 1 conflict was undecided.
 
 ### Review of the exact rule search
 
-Temporary drivers ran on `bce12ab`, `740eedb` and `aec95e3`. Some runs used tiny budgets and parts, to force the fallbacks
-and the refinement. `EvaluatorPropertyTest` keeps a comparison on larger networks.
+Temporary drivers gave these results on `4fb4dd1`. The oracle run and one of five others used tiny budgets and parts, to force
+the fallbacks and the refinement. `EvaluatorPropertyTest` keeps a comparison on larger networks.
 
 | Comparison | Commands | Result |
 | --- | --- | --- |
-| Exhaustive oracle, 10 to 29 nodes | 1.29 million | equal reason codes |
-| Version 1.0.0, from 10 nodes to 420 stations, up to 90% silent and 40 permits | 1.50 million | no proven refusal was lost |
+| Exhaustive oracle, 10 to 29 nodes | 1.35 million | equal reason codes |
+| Version 1.0.0, from 10 nodes to 420 stations, up to 90% silent and 40 permits | 1.54 million; 5,521 at 420 stations | no proven reason and no permit was lost |
 | A long-lived state against a new one; on generated grids with overflows of the change log | the same | equal verdicts, texts included |
-| Newly permitted commands, against 1.0.0 with 100 times its budget | 873 | 662 confirmed, 211 still undecided, none refuted; random worlds for 49 of the 211 found no violation |
+| Newly permitted commands, against 1.0.0 with 100 times its budget | 1,290 | 1,067 confirmed, none refuted |
+| The other 223, in random worlds judged by the oracle | 3.5 million worlds | no violation |
 
-Two openings that 1.0.0 permitted were refused as undecided, one of them with the tiny budgets. `audit verify` would report
-such a logged permit as a mismatch. The slowest check took 147 ms of CPU time against 46 ms, and the largest allocated 36 MB.
+Three earlier commits had 2.8 million commands and no unsound verdict, but refused two openings as undecided that 1.0.0 permitted.
+`54c915b` fixed one; the other needed the tiny budgets and was not repeated. Our first sampler was wrong for generated grids: it
+used their initial readings.
+
+In 114 commands that both versions refuse, the new one adds an undecided reason. `audit verify` accepts that in a history of
+1.0.0 only if it is a conflict beside a locked reason. The slowest check of all runs took 147 ms of CPU time, against 46 ms in
+1.0.0, and the largest allocated 36 MB.
 Rings and meshes of unknown disconnectors fit a 512 KB stack; a ring of 20,000 took 0.8 s.
 
 ### Rolling upgrade and AOT cache
 
 A cluster of 1.0.0 with 3 replicas and 100 stations was upgraded at 60 commands/s and 30,000 updates/s: replicas first to
-`bce12ab`, and gateways first to `740eedb`. Each run had nine pauses and one kill of the leader, seven of them in the mixed
-state. No request failed or took over 250 ms, and `audit verify` replayed all 9,648 and 9,623 decisions on each replica.
+`bce12ab` and `4fb4dd1`, and gateways first to `740eedb`. Each run had nine pauses and one kill of the leader, seven of them in the mixed
+state. No request failed or took over 250 ms, and `audit verify` replayed all of about 9,600 decisions on each replica.
 A 1.0.0 leader logs a warning for each early request, which it cannot decode.
 
 A gateway started with an unwritable cache directory, and with a damaged and a stale cache. Two concurrent gateways created
