@@ -72,5 +72,9 @@ Both versions ran alternately on the same 8-core AMD EPYC virtual machine; for f
 | The same on the French grid | 0.004, 0, 0.13 | 6.8, 1.6, 2.3 |
 | Gateway at 420 stations, M updates/s for each core | 11.1, 10.6, 9.6 | 10.2, 8.6, 8.5 |
 | Gateway at 4,200 stations | 1.06, 1.01, 1.06 | 0.91, 0.93, 0.98 |
+| Storm for 20 s, p99 of requests, ms (this row and the following: be26b00) | 13.7, 13.8, 15.8 | 18.5, 20.9, 22.0 |
+| Position changes | 30.6, 26.4, 25.3 | 82%, 69% and 15% fail |
+| Blackout | 12.7, 8.8, 8.4 | 35.9, 32.4, 26.6 |
+| Islands, four pairs on four machines | 22.1, 11.9, 9.4, 21.4 | 24.3, 26.9, 11.7, 29.5 |
 
 The check's median halved, but on generated grids its p99 is no better than the baseline's.

@@ -99,9 +99,20 @@ Runs of 80 s had hidden two defects of release 1.0.0, which a run of 33 minutes 
   replays a second to it. On de61565, which answers retries on other threads, none of 945,505 commands and dispatches failed.
   That commit also had another socket layer, so the gain is not isolated.
 
+The full hour on e378381 had no election, but **the heap can still grow**. In minute 56 a follower paused for 492 ms:
+`Pause Young (Concurrent Start) (G1 Humongous Allocation) 1385M->1148M(2576M)`. The heap was just at the marking threshold,
+where humongous allocations caused pauses 4 ms apart. These probably exceeded `GCTimeRatio`, G1's other reason to
+expand. `-Xmx` equal to `-Xms` would exclude it, at the price of the reserve for a larger model; we did not try it.
+
 ## A storm after a quiet period
 
 On 3c1db44, with all seven processes on 4 cores, the first storm after a quiet hour had answers of up to 4.2 s. After only a
 quiet minute they took up to 1.3 s, so much of the delay came from cold code in all processes, the client included, that competed
 for the cores. On 851d9a6 the same quiet minute gave at most 209 ms, and 28 quiet minutes on separate hosts 74 ms.
-We did not repeat the full hour. An idle cluster wrote about 350 MB an hour on each replica.
+An idle cluster wrote about 350 MB an hour on each replica.
+
+On release 1.0.0, with everything on 8 cores, a full hour gave answers of up to 2.0 s. We suspected that HotSpot unloads the
+warm-up's compiled code. On 740eedb we forced that with `NmethodSweepActivity=200` and seven marking cycles, which left 2,075
+of 11,200 compiled methods. The slowest answer was then 49 ms, against 48 to 114 ms with `-XX:-UseCodeCacheFlushing`, so we
+did not add that option. On e378381 the full hour gave 134 ms. In between came the AOT cache, idle checks, fewer compiler
+threads and cheaper retries; we did not isolate which one helped.
