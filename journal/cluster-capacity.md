@@ -72,3 +72,13 @@ The rows ran on different virtual machines. In the last one the host was busier 
 - Applying each entry twice costs 4% of the thread, and decoding telemetry 2-4% at this size. Neither was changed.
 
 The archive's compaction took 0.5 to 0.9 cores in these runs; see [archive](archive.md#compaction).
+
+## Against the baseline
+
+The 32-core rows of docs/performance.md ran on 8e75c2b, except the storm rows, which ran on 4fb4dd1. That commit limits the
+compiler threads of a local cluster. On 8e75c2b the storm had p99 6.1, 7.0 and 6.2 ms (baseline 7.8, 8.2, 7.5) and 765-832 MiB. The
+fault and component rows ran on e378381, as did the first command and the change delay on 8 cores.
+
+In steady state the leader now uses 0.5-0.7 cores at storm load, against 0.7-1.1. Short runs, start-up included, still used 25% more
+CPU time than the baseline's. The blackout row, at p99 11-19 ms, is worse than the 6-8 ms that 1.0.0 had on another machine; the two
+were not run alternately.
