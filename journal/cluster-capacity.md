@@ -75,9 +75,13 @@ The archive's compaction took 0.5 to 0.9 cores in these runs; see [archive](arch
 
 ## Against the baseline
 
-The 32-core rows of docs/performance.md ran on 8e75c2b, except the storm rows, which ran on 4fb4dd1. That commit limits the
+The 32-core rows of docs/performance.md ran on 8e75c2b, except the storm and tenfold rows, which ran on 4fb4dd1. That commit limits the
 compiler threads of a local cluster. On 8e75c2b the storm had p99 6.1, 7.0 and 6.2 ms (baseline 7.8, 8.2, 7.5) and 765-832 MiB. The
 fault and component rows ran on e378381, as did the first command and the change delay on 8 cores.
+
+Tenfold load on 8e75c2b, on another machine, had p99 11, 8.4 and 14 ms (baseline 59 and 28, and 49 and 431 on a busy host). In its first
+20 s, 3-5% of the answers took over 250 ms, up to 1.1 s. We do not know how much of the better start of 4fb4dd1 is due to the
+machine. One capacity run on 4fb4dd1 gave 10,105 decisions/s at p99 10 ms.
 
 In steady state the leader now uses 0.5-0.7 cores at storm load, against 0.7-1.1. Short runs, start-up included, still used 25% more
 CPU time than the baseline's. The blackout row, at p99 11-19 ms, is worse than the 6-8 ms that 1.0.0 had on another machine; the two

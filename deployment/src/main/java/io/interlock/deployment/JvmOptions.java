@@ -38,8 +38,8 @@ final class JvmOptions {
             """;
 
     /**
-     * The heap keeps its size, because G1 would resize it and touch the new pages within a pause of up to 700 ms.
-     * Marking therefore starts at a fixed occupancy.
+     * G1 touches new pages within a pause of up to 700 ms, so the heap is not resized after marking, which starts at a
+     * fixed occupancy. It can still grow if it fills up.
      */
     private static final String FIXED_HEAP_OPTIONS = """
             -XX:+AlwaysPreTouch
