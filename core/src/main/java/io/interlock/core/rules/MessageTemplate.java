@@ -36,7 +36,7 @@ enum MessageTemplate {
     UNKNOWN_SWITCH("{device} may be {position} ({cause})"),
     UNKNOWN_SENSOR("{device} has no valid reading ({cause})"),
     OUTSTANDING_PERMIT("{holder} holds permit {permit} to {command}"),
-    SEARCH_INCOMPLETE("too many positions are uncertain to prove it safe"),
+    SEARCH_INCOMPLETE("too many positions are uncertain to prove it safe within the work limit"),
     FURTHER_ITEMS("{items} and {count} more");
 
     private final String text;

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * not message texts, which may differ between software versions.
  */
 public final class DecisionVerifier {
+    /** Entries do not name the software that wrote them, but later versions extend this text. */
+    private static final String VERSION_1_0_UNDECIDED_TEXT = "too many positions are uncertain to prove it safe";
+
     private DecisionVerifier() {}
 
     private record Summary(
@@ -76,8 +79,8 @@ public final class DecisionVerifier {
     }
 
     /**
-     * A version with a weaker search refuses what it cannot decide, and version 1.0 omits an undecided conflict beside a
-     * locked reason. Neither lets a device move.
+     * Version 1.0 refuses as undecided what later versions decide, and omits an undecided conflict beside a locked
+     * reason. Neither lets a device move. An undecided refusal of this version must replay exactly.
      */
     private static boolean isRefusalOfWeakerSearch(Decision decision, Summary actual, Summary expected) {
         Set<ReasonCode> withConflict = new TreeSet<>(actual.reasons());
@@ -86,10 +89,14 @@ public final class DecisionVerifier {
                 && actual.networkVersion() == expected.networkVersion()
                 && actual.delivery() == null
                 && (actual.permit() == null || actual.permit().state() == PermitState.VOIDED)
-                && (decision.reasons().stream().anyMatch(CommandChecker::isUndecided)
+                && (decision.reasons().stream().anyMatch(DecisionVerifier::isUndecidedByWeakerSearch)
                         || (withConflict.equals(expected.reasons())
                                 && Objects.equals(actual.permit(), expected.permit())
                                 && decision.reasons().stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED)));
+    }
+
+    private static boolean isUndecidedByWeakerSearch(Reason reason) {
+        return reason.message().contains(VERSION_1_0_UNDECIDED_TEXT) && !CommandChecker.isUndecided(reason);
     }
 
     private static Summary summarizeAnswer(EntryContent.Answer answer) {

@@ -72,6 +72,10 @@ class LogValidityTest {
         Reason undecided = Reason.of(
                 ReasonCode.PERMIT_CONFLICT, "Cannot close: too many positions are uncertain to prove it safe.");
         assertThat(verifyAsRefusal(predecessor, undecided)).isNull();
+        Reason undecidedByThisVersion = Reason.of(
+                ReasonCode.PERMIT_CONFLICT,
+                "Cannot close: too many positions are uncertain to prove it safe within the work limit.");
+        assertThat(verifyAsRefusal(predecessor, undecidedByThisVersion)).contains("PERMITTED");
         assertThat(verifyAsRefusal(predecessor, reasons.getFirst())).isNotNull();
     }
 
