@@ -14,7 +14,10 @@ import java.util.concurrent.TimeUnit;
 /** One {@code interlock} service in its own JVM. It exits when this JVM terminates. */
 public final class ChildProcess {
     private static final String SUPERVISED_PROPERTY = "interlock.supervised";
-    static final String SUPERVISED_OPTION = "-D" + SUPERVISED_PROPERTY + "=true";
+
+    /** Makes a child JVM exit with its parent. */
+    public static final String SUPERVISED_OPTION = "-D" + SUPERVISED_PROPERTY + "=true";
+
     private static final String MAIN_CLASS = "io.interlock.cli.Main";
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(4);
     private static final int LOG_TAIL_LINE_COUNT = 15;

@@ -248,7 +248,7 @@ public final class Replica implements LogListener {
         context.committed().getArchiveWriter().scheduleWrite(environment.backgroundExecutor());
         idleChecker.tryRunCheck(
                 sequencer == null ? context.committed().getState() : sequencer.getSpeculativeState(),
-                statusTracker.getStatus().freshStationCount());
+                statusTracker.getFreshStationCount());
     }
 
     private List<String> listPeerIds() {

@@ -1,5 +1,6 @@
 package io.interlock.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +72,19 @@ class ReplicaServiceTest {
                 .isNotEqualTo(first.decisionId());
         assertThat(decideCommand(follower, "alice", "key", Action.CLOSE)).isEqualTo(first.markReplayed());
         assertRejected(submitCommand(follower, "alice", "key", Action.OPEN), Rejection.Kind.CONFLICT);
+    }
+
+    @Test
+    void staysReadyDuringAShortElectionButNotWithoutAQuorum() {
+        group.isolateReplica(follower);
+
+        group.waitUntil(
+                "a leader timeout", () -> follower.getService().getStatus().leaderId() == null);
+        assertThat(follower.isReady()).isTrue();
+
+        world.runFor(MILLISECONDS.toNanos(1_000));
+        assertThat(follower.isReady()).isFalse();
+        assertThat(follower.getService().getStatus().detail()).startsWith("no quorum");
     }
 
     @Test

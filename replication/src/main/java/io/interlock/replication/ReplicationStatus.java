@@ -25,6 +25,11 @@ public record ReplicationStatus(
         long snapshotIndex,
         List<Member> members) {
 
+    /** Returns whether this replica is a voter that is not suspect, and knows no leader at present. */
+    public boolean isElecting() {
+        return leaderId == null && (role == Role.FOLLOWER || role == Role.CANDIDATE);
+    }
+
     /** The part that a replica plays in consensus. */
     public enum Role {
         LEADER,

@@ -35,7 +35,7 @@ public final class ServiceProcess {
         builder = ChildProcess.createBuilder(
                         Stream.concat(
                                         jvmOptions.stream(),
-                                        Stream.of("@" + jvmOptionsFile, "-Dinterlock.supervised=true"))
+                                        Stream.of("@" + jvmOptionsFile, ChildProcess.SUPERVISED_OPTION))
                                 .toList(),
                         command,
                         "--config",

@@ -132,6 +132,11 @@ public final class StatusTracker implements CommitListener {
         return isRecent(getAgeMs(stateSummary));
     }
 
+    /** Returns the number of stations whose readings count. Thread-safe. */
+    public int getFreshStationCount() {
+        return hasRecentState() ? fieldSummary.freshStationCount() : 0;
+    }
+
     /** Returns the current status. Thread-safe. */
     public ReplicaStatus getStatus() {
         ReplicationStatus replication = environment.log().getStatus();
@@ -139,16 +144,16 @@ public final class StatusTracker implements CommitListener {
         FieldSummary field = fieldSummary;
         Long ageMs = getAgeMs(state);
         boolean hasQuorum = isRecent(ageMs);
-        String detail = explainUnreadiness(replication, hasQuorum);
+        String unreadiness = explainUnreadiness(replication, hasQuorum);
         return new ReplicaStatus(
                 replication.replicaId(),
                 replication.role(),
                 replication.leaderId(),
                 replication.term(),
                 replication.incarnation(),
-                replication.isReady() && hasQuorum && (!isWarmingUp || hasSeenOutage),
+                unreadiness.isEmpty() && (!isWarmingUp || hasSeenOutage),
                 hasQuorum,
-                detail,
+                unreadiness.isEmpty() && isWarmingUp ? "warming up" : unreadiness,
                 ageMs,
                 state.networkVersion(),
                 state.logTimeMs(),
@@ -163,14 +168,12 @@ public final class StatusTracker implements CommitListener {
         this.isWarmingUp = isWarmingUp;
     }
 
-    private String explainUnreadiness(ReplicationStatus replication, boolean hasQuorum) {
-        if (!replication.isReady()) {
+    /** Requests wait for the result of an election, so one that is shorter than the age limit leaves a replica ready. */
+    private static String explainUnreadiness(ReplicationStatus replication, boolean hasQuorum) {
+        if (!replication.isReady() && !(hasQuorum && replication.isElecting())) {
             return replication.detail();
         }
-        if (!hasQuorum) {
-            return "no entry of the last " + MAX_STATE_AGE_MS + " ms has been applied";
-        }
-        return isWarmingUp ? "warming up" : "";
+        return hasQuorum ? "" : "no entry of the last " + MAX_STATE_AGE_MS + " ms has been applied";
     }
 
     private static boolean isRecent(@Nullable Long ageMs) {
@@ -205,10 +208,7 @@ public final class StatusTracker implements CommitListener {
                         .max()
                         .orElse(0));
         registerGauge("stations", "Stations in the model", () -> fieldSummary.stationCount());
-        registerGauge(
-                "stations.fresh",
-                "Stations whose readings count",
-                () -> getStatus().freshStationCount());
+        registerGauge("stations.fresh", "Stations whose readings count", this::getFreshStationCount);
         registerGauge(
                 "stations.redundant",
                 "Stations linked to more than one gateway",
