@@ -29,6 +29,17 @@ The first version trusted the last key as proof that everything before it was pr
 `MANIFEST`: RocksDB opened without its older files, replayed the write-ahead log, and the replica became ready without
 5,293 of 16,193 decisions. Each start now verifies all checksums and the hash chain, and replaces a damaged archive.
 
+That made recovery slower with every decision. RocksDB reports all other damage to the read that meets it, and this gap always
+ends where the write-ahead logs begin. So a start now waits only for the file sizes and the newest 80 MiB, and a thread verifies
+the rest at a fifth of a core. A scratch program opened an archive of 10 million entries (4.9 GB, in the page cache) alternately:
+
+| Verification | Seconds until the archive is open |
+| --- | --- |
+| Everything at start | 26.0, 28.3, 27.4 |
+| The newest entries at start | 0.74, 0.62, 0.76; the rest took 174 in one run |
+
+`RocksDB.verifyChecksum` cannot be paused and would block a shutdown, so the thread reads one file at a time.
+
 ## Compaction
 
 At 13,000 entries/s, compaction took most of a core, and some runs stalled for 900 ms. We suspected a write stall. That guess

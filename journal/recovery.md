@@ -51,5 +51,6 @@ with more other work.
 | The suspension | 3 | 4.2 / 4.6 |
 | The compiler threads | 5 | 3.1 / 3.8 |
 
-The price of the suspension: it can repeat three times in those 2 s, and it delays openings too. Opening the HTTP port later would also have passed
+The price of the suspension: it can repeat three times in those 2 s, and it delays openings too. Exempting them would undo it,
+because every other command on an unknown device is refused without a search. Opening the HTTP port later would also have passed
 the check, but only by moving its clock.

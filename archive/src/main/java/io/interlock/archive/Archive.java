@@ -1,6 +1,5 @@
 package io.interlock.archive;
 
-import io.interlock.archive.store.CorruptStoreException;
 import io.interlock.archive.store.KeyValueStore;
 import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.KeyValueStore.Row;
@@ -180,10 +179,7 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     public String verifyHashChain() {
         StoredEntry[] previous = {StoredEntry.ORIGIN};
         scanEntries(0, entry -> {
-            if (!entry.isSuccessorOf(previous[0])) {
-                throw new CorruptStoreException(
-                        "the hash chain of the archive breaks at network version " + entry.networkVersion());
-            }
+            entry.checkPredecessor(previous[0]);
             previous[0] = entry;
             return true;
         });

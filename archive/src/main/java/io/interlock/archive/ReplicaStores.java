@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,12 +22,23 @@ public final class ReplicaStores {
 
     private ReplicaStores() {}
 
-    /** Reads the whole archive, because RocksDB opens a truncated manifest without the older files and without error. */
-    public static Archive openArchive(Path dataDirectory) {
+    /**
+     * Verifies the newest entries before it returns, and the rest in the background. RocksDB opens a truncated manifest
+     * without error, which leaves a gap just before the unflushed entries. It reports any other damage to the read that
+     * meets it.
+     *
+     * @param failureHandler receives the damage that is found in the background; the next start replaces the archive
+     */
+    public static Archive openArchive(Path dataDirectory, Consumer<RuntimeException> failureHandler) {
+        return openArchive(dataDirectory, failureHandler, RocksDbStore.MAX_UNFLUSHED_BYTES);
+    }
+
+    static Archive openArchive(Path dataDirectory, Consumer<RuntimeException> failureHandler, long foregroundBytes) {
         return openOrReplace(dataDirectory.resolve(Archive.DIRECTORY_NAME), store -> {
-            store.verifyChecksums();
             Archive archive = new Archive(store);
-            archive.verifyHashChain();
+            ArchiveScrubber scrubber = new ArchiveScrubber(store);
+            scrubber.verifyNextBytes(foregroundBytes);
+            scrubber.finishInBackground(failureHandler);
             return archive;
         });
     }

@@ -1,5 +1,6 @@
 package io.interlock.archive;
 
+import io.interlock.archive.store.CorruptStoreException;
 import io.interlock.archive.store.KeyValueStore.Row;
 import io.interlock.protocol.codec.BinaryCodec;
 import java.nio.ByteBuffer;
@@ -32,8 +33,11 @@ public record StoredEntry(long networkVersion, byte[] hash, byte[] payload) {
         return new StoredEntry(successorVersion, HashChain.computeHash(hash, successorPayload), successorPayload);
     }
 
-    boolean isSuccessorOf(StoredEntry previous) {
-        return Arrays.equals(hash, HashChain.computeHash(previous.hash, payload));
+    void checkPredecessor(StoredEntry predecessor) {
+        if (!Arrays.equals(hash, HashChain.computeHash(predecessor.hash, payload))) {
+            throw new CorruptStoreException(
+                    "the hash chain of the archive breaks at network version " + networkVersion);
+        }
     }
 
     public ArchiveEntry decodeEntry() {

@@ -1,19 +1,25 @@
 package io.interlock.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.archive.store.CorruptStoreException;
+import io.interlock.archive.store.RocksDbStore;
+import io.interlock.core.state.log.EntryContent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaStoresTest {
     private static final Duration RETENTION = Duration.ofDays(1);
@@ -24,6 +30,8 @@ class ReplicaStoresTest {
         FLIP,
         DELETE
     }
+
+    private final CompletableFuture<RuntimeException> backgroundFailure = new CompletableFuture<>();
 
     @TempDir
     Path directory;
@@ -44,18 +52,74 @@ class ReplicaStoresTest {
         "CURRENT, DELETE"
     })
     void opensDamagedArchiveAsPrefixWithoutGap(String glob, Damage damage) throws IOException {
-        for (int entryCount : new int[] {8, ENTRIES.size()}) {
-            try (Archive archive = ReplicaStores.openArchive(directory)) {
-                ENTRIES.subList(0, entryCount).forEach(entry -> archive.append(List.of(entry)));
-            }
-        }
+        writeEntries(8);
+        writeEntries(ENTRIES.size());
         damageFiles(Archive.DIRECTORY_NAME, glob, damage);
 
-        try (Archive archive = ReplicaStores.openArchive(directory)) {
+        try (Archive archive = openArchive()) {
             archive.append(ENTRIES);
             assertThat(archive.verifyHashChain())
                     .isEqualTo(RecordedRun.createArchive(ENTRIES).verifyHashChain());
             assertThat(archive.findReceipt("alice", "=request0")).isNotNull();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 10})
+    void reportsAMissingOldEntryInTheBackgroundAndReplacesTheArchiveAtTheNextStart(int missingIndex) {
+        writeEntries(ENTRIES.size());
+        long missingVersion = ENTRIES.get(missingIndex).networkVersion();
+        try (RocksDbStore store = openStore()) {
+            store.deleteRange(Keys.ENTRY.createKey(missingVersion), Keys.ENTRY.createKey(missingVersion + 1));
+        }
+
+        try (Archive archive = ReplicaStores.openArchive(directory, backgroundFailure::complete, 1)) {
+            assertThat(archive.getLastVersion()).isEqualTo(ENTRIES.getLast().networkVersion());
+            assertThat(backgroundFailure.orTimeout(1, TimeUnit.MINUTES).join())
+                    .hasMessageEndingWith("breaks at network version "
+                            + ENTRIES.get(missingIndex + 1).networkVersion());
+        }
+        try (Archive archive = openArchive()) {
+            assertThat(archive.getLastVersion()).isZero();
+        }
+    }
+
+    @Test
+    void findsTheGapOfATruncatedManifestInAnArchiveThatIsTooLargeToVerifyAtStart() throws IOException {
+        String description = "x".repeat(1 << 20);
+        long entryCount = 2 * RocksDbStore.MAX_UNFLUSHED_BYTES / description.length();
+        Path manifest;
+        byte[] initialManifest;
+        try (Archive archive = openArchive()) {
+            Path storeDirectory = directory.resolve(Archive.DIRECTORY_NAME);
+            manifest = storeDirectory.resolve(
+                    Files.readString(storeDirectory.resolve("CURRENT")).strip());
+            initialManifest = Files.readAllBytes(manifest);
+            for (int version = 1; version <= entryCount; version++) {
+                archive.append(List.of(
+                        new ArchiveEntry(version, 0, null, List.of(), new EntryContent.Restore(1, description))));
+            }
+        }
+        Files.write(manifest, initialManifest);
+
+        try (Archive archive = openArchive()) {
+            assertThat(archive.getLastVersion()).isZero();
+            assertThat(directory).isDirectoryContaining("glob:**/corrupt-archive-*");
+        }
+    }
+
+    @Test
+    void acceptsAnArchiveThatIsTruncatedAndExtendedBetweenVerificationSteps() {
+        writeEntries(ENTRIES.size());
+        try (RocksDbStore store = openStore()) {
+            Archive archive = new Archive(store);
+            ArchiveScrubber scrubber = new ArchiveScrubber(store);
+            scrubber.verifyNextBytes(1);
+
+            archive.removeEntriesFrom(ENTRIES.get(8).networkVersion());
+            archive.append(ENTRIES.subList(10, ENTRIES.size()));
+
+            assertThatCode(() -> scrubber.verifyNextBytes(Long.MAX_VALUE)).doesNotThrowAnyException();
         }
     }
 
@@ -79,9 +143,23 @@ class ReplicaStoresTest {
 
     @Test
     void leavesArchiveOfRunningReplicaAlone() {
-        try (Archive running = ReplicaStores.openArchive(directory)) {
-            assertThatThrownBy(() -> ReplicaStores.openArchive(directory)).hasMessageContaining("LOCK");
+        try (Archive running = openArchive()) {
+            assertThatThrownBy(() -> openArchive()).hasMessageContaining("LOCK");
             assertThat(directory).isDirectoryNotContaining("glob:**/corrupt-*");
+        }
+    }
+
+    private Archive openArchive() {
+        return ReplicaStores.openArchive(directory, backgroundFailure::complete);
+    }
+
+    private RocksDbStore openStore() {
+        return RocksDbStore.open(directory.resolve(Archive.DIRECTORY_NAME));
+    }
+
+    private void writeEntries(int entryCount) {
+        try (Archive archive = openArchive()) {
+            ENTRIES.subList(0, entryCount).forEach(entry -> archive.append(List.of(entry)));
         }
     }
 

@@ -1,9 +1,11 @@
 package io.interlock.archive.store;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -15,6 +17,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -22,6 +25,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.SstPartitionerFactory;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.Status;
@@ -32,6 +36,11 @@ import org.rocksdb.WriteOptions;
 public final class RocksDbStore implements KeyValueStore {
     private static final long CACHE_BYTES = 48 << 20;
     private static final long WRITE_BUFFER_BYTES = 16 << 20;
+    private static final int WRITE_BUFFER_COUNT = 4;
+
+    /** Exceeds the data that is only in write-ahead logs, because a buffer overflows by at most one batch. */
+    public static final long MAX_UNFLUSHED_BYTES = (WRITE_BUFFER_COUNT + 1) * WRITE_BUFFER_BYTES;
+
     /**
      * Index keys are random, so each merge of flushed files rewrites the whole base level. RocksDB's default of 256 MiB
      * suits write buffers larger than ours.
@@ -64,7 +73,7 @@ public final class RocksDbStore implements KeyValueStore {
             .setCreateIfMissing(true)
             .setTableFormatConfig(TABLE_CONFIGURATION)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
-            .setMaxWriteBufferNumber(4)
+            .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)
             .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
             .setTargetFileSizeBase(BASE_LEVEL_BYTES / 2)
             // Files hold one key space each, so that those with ascending keys move down without being rewritten.
@@ -170,9 +179,52 @@ public final class RocksDbStore implements KeyValueStore {
         runOperation(() -> database.deleteRange(lowKey, highKey));
     }
 
-    /** Reads every file of the store. */
-    public void verifyChecksums() {
-        runOperation(database::verifyChecksum);
+    /** Returns the paths of the table files, and checks that each exists with its recorded size. */
+    public List<String> listTableFiles() {
+        List<String> paths = new ArrayList<>();
+        runWithoutFileDeletions(() -> {
+            for (LiveFileMetaData metadata : database.getLiveFilesMetaData()) {
+                File file = new File(metadata.path(), metadata.fileName());
+                if (file.length() != metadata.size()) {
+                    throw markCorrupt(new CorruptStoreException(
+                            "%s has %d bytes, expected %d".formatted(file, file.length(), metadata.size())));
+                }
+                paths.add(file.getPath());
+            }
+        });
+        return paths;
+    }
+
+    /** Verifies all checksums of a table file and returns its size, which is 0 if a compaction has deleted it. */
+    public long verifyTableFile(String path) {
+        long[] sizeBytes = {0};
+        runWithoutFileDeletions(() -> {
+            sizeBytes[0] = new File(path).length();
+            if (sizeBytes[0] > 0) {
+                try (Options readerOptions = new Options();
+                        SstFileReader reader = new SstFileReader(readerOptions)) {
+                    reader.open(path);
+                    reader.verifyChecksum();
+                }
+            }
+        });
+        return sizeBytes[0];
+    }
+
+    /** Makes the next {@link #open} fail, and returns {@code corruption}. */
+    public CorruptStoreException markCorrupt(CorruptStoreException corruption) {
+        if (!isReadOnly) {
+            try {
+                Files.writeString(directory.resolve(CORRUPTION_MARKER), corruption.getMessage());
+            } catch (IOException e) {
+                corruption.addSuppressed(e);
+            }
+        }
+        return corruption;
+    }
+
+    public boolean isClosed() {
+        return database.isClosed();
     }
 
     @Override
@@ -209,20 +261,22 @@ public final class RocksDbStore implements KeyValueStore {
         }
     }
 
+    private void runWithoutFileDeletions(Operation operation) {
+        runOperation(() -> {
+            database.disableFileDeletions();
+            try {
+                operation.run();
+            } finally {
+                database.enableFileDeletions();
+            }
+        });
+    }
+
     private UncheckedIOException wrapError(Exception error) {
         String message = "storage failure in " + directory + ": " + error.getMessage();
-        if (!isCorruption(error)) {
-            return new UncheckedIOException(message, new IOException(error));
-        }
-        CorruptStoreException corruption = new CorruptStoreException(message);
-        if (!isReadOnly) {
-            try {
-                Files.writeString(directory.resolve(CORRUPTION_MARKER), message);
-            } catch (IOException e) {
-                corruption.addSuppressed(e);
-            }
-        }
-        return corruption;
+        return isCorruption(error)
+                ? markCorrupt(new CorruptStoreException(message))
+                : new UncheckedIOException(message, new IOException(error));
     }
 
     /** The Java binding has no status code for a missing file. */

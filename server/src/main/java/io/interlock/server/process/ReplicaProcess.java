@@ -108,7 +108,8 @@ public final class ReplicaProcess implements AutoCloseable {
         Identity identity = new Identity(Identity.Role.REPLICA, configuration.id());
         Network network = NettyNetwork.createWithTls(TlsFiles.locate(configuration.tlsDirectory(), identity));
         Path dataDirectory = configuration.dataDirectory();
-        Archive archive = addResource(ReplicaStores.openArchive(dataDirectory));
+        Archive archive = addResource(ReplicaStores.openArchive(
+                dataDirectory, failure -> reportFatalError("the archive failed its verification", failure)));
         History history = addResource(ReplicaStores.openHistory(dataDirectory, configuration.getHistoryRetention()));
         Executor logExecutor = createExecutor("log-writer", 1);
         Executor snapshotExecutor = createExecutor("log-snapshot", 2);
