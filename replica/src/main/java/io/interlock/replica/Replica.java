@@ -156,24 +156,7 @@ public final class Replica implements LogListener {
         if (incarnation == state.getIncarnation()) {
             checkLogCoversArchive(state);
         }
-        LogClock clock = bounds.startClock(
-                term, state.getTerm(), state.getLogTimeMs(), context.getLoop().getMonotonicTimeNs());
-        if (clock.hasJumped()) {
-            context.metrics().logTimeJumps().increment();
-        }
-        Sequencer leader = new Sequencer(context, clock, incarnation);
-        sequencer = leader;
-        receiver.startExecuting(
-                clock.hasJumped() ? OptionalLong.empty() : OptionalLong.of(state.getTerm()),
-                (senderId, request) -> executor.executeOperation(
-                        leader,
-                        request,
-                        result -> sendMessage(senderId, new OperationResponse(request.callId(), result))));
-        LOGGER.info(
-                "Leading term {} from network version {}; log time {}",
-                term,
-                state.getVersion(),
-                clock.hasJumped() ? "jumps, which expires all permits and readings" : "continues");
+        clockSynchronizer.fetchBound(state.getTerm(), listPeerIds(), () -> startLeading(term, incarnation));
     }
 
     @Override
@@ -212,6 +195,28 @@ public final class Replica implements LogListener {
                     "The archive reaches network version %d, but the log ends at %d; restore a backup"
                             .formatted(environment.archive().getLastVersion(), state.getVersion()));
         }
+    }
+
+    private void startLeading(long term, long incarnation) {
+        InterlockState state = context.committed().getState();
+        LogClock clock = bounds.startClock(
+                term, state.getTerm(), state.getLogTimeMs(), context.getLoop().getMonotonicTimeNs());
+        if (clock.hasJumped()) {
+            context.metrics().logTimeJumps().increment();
+        }
+        Sequencer leader = new Sequencer(context, clock, incarnation);
+        sequencer = leader;
+        receiver.startExecuting(
+                clock.hasJumped() ? OptionalLong.empty() : OptionalLong.of(state.getTerm()),
+                (senderId, request) -> executor.executeOperation(
+                        leader,
+                        request,
+                        result -> sendMessage(senderId, new OperationResponse(request.callId(), result))));
+        LOGGER.info(
+                "Leading term {} from network version {}; log time {}",
+                term,
+                state.getVersion(),
+                clock.hasJumped() ? "jumps, which expires all permits and readings" : "continues");
     }
 
     /** Log time may leave the leader only after a commit, which guarantees that every later leader continues it. */
@@ -274,6 +279,7 @@ public final class Replica implements LogListener {
             case PeerMessage.EarlyRequest early -> receiver.handleEarlyRequest(senderId, early);
             case OperationResponse response -> router.handleResponse(response);
             case PeerMessage.ClockRequest request -> clockSynchronizer.handleRequest(senderId, request);
+            case PeerMessage.BoundRequest request -> clockSynchronizer.handleBoundRequest(senderId, request);
             case PeerMessage.ClockResponse response -> {
                 clockSynchronizer.handleResponse(response);
                 handleNewBound();

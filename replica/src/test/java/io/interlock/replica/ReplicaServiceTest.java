@@ -250,6 +250,8 @@ class ReplicaServiceTest {
         group.awaitResult(follower.getService().removeMember(leader.getId()));
 
         decideCommand(replacement, "alice", "key", Action.CLOSE);
+        // A replica publishes its status on the next consensus tick.
+        world.runFor(MILLISECONDS.toNanos(10));
         assertThat(replacement.getService().getStatus().members())
                 .extracting(ReplicationStatus.Member::replicaId)
                 .hasSize(3)

@@ -1,15 +1,23 @@
 package io.interlock.replica.clock;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.interlock.replica.peer.PeerChannel;
+import io.interlock.replica.peer.PeerMessage.BoundRequest;
 import io.interlock.replica.peer.PeerMessage.ClockRequest;
 import io.interlock.replica.peer.PeerMessage.ClockResponse;
+import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds {@link LogTimeBounds}: probes the leader on a follower, and answers the probes on the leader. */
 public final class ClockSynchronizer {
+    /** Exceeds a round trip between sites. After an outage of all replicas, no peer answers. */
+    private static final long BOUND_TIMEOUT_NS = MILLISECONDS.toNanos(100);
+
     private final EventLoop loop;
     private final PeerChannel peers;
     private final LogTimeBounds bounds;
@@ -18,6 +26,9 @@ public final class ClockSynchronizer {
 
     private @Nullable String remoteLeaderId;
     private @Nullable LogClock publishedClock;
+    private @Nullable PendingFetch pendingFetch;
+
+    private record PendingFetch(long term, Runnable callback, Cancellable timer) {}
 
     public ClockSynchronizer(EventLoop loop, PeerChannel peers, LogTimeBounds bounds, long processId) {
         this.loop = loop;
@@ -30,7 +41,23 @@ public final class ClockSynchronizer {
     public void changeLeader(@Nullable String newRemoteLeaderId) {
         remoteLeaderId = newRemoteLeaderId;
         publishedClock = null;
+        cancelFetch();
         sendProbe();
+    }
+
+    /**
+     * Runs {@code callback} once this replica has a bound of {@code term}, its own or that of a peer, or after a
+     * timeout. A change of leader cancels it.
+     */
+    public void fetchBound(long term, List<String> peerIds, Runnable callback) {
+        long nowNs = loop.getMonotonicTimeNs();
+        if (bounds.getUpperBoundMs(term, nowNs).isPresent()) {
+            callback.run();
+        } else {
+            pendingFetch = new PendingFetch(term, callback, loop.schedule(BOUND_TIMEOUT_NS, this::finishFetch));
+            BoundRequest request = new BoundRequest(new ClockRequest(processId, nowNs), term);
+            peerIds.forEach(peerId -> peers.sendMessage(peerId, request));
+        }
     }
 
     public void sendProbe() {
@@ -59,10 +86,34 @@ public final class ClockSynchronizer {
         }
     }
 
+    public void handleBoundRequest(String senderId, BoundRequest request) {
+        bounds.getUpperBoundMs(request.term(), loop.getMonotonicTimeNs())
+                .ifPresent(boundMs ->
+                        peers.sendMessage(senderId, new ClockResponse(request.request(), request.term(), boundMs)));
+    }
+
     public void handleResponse(ClockResponse response) {
         if (response.request().processId() == processId) {
             bounds.addSample(
                     response.term(), response.logTimeMs(), response.request().sentNs());
+            if (pendingFetch != null && pendingFetch.term() == response.term()) {
+                finishFetch();
+            }
+        }
+    }
+
+    private void finishFetch() {
+        PendingFetch fetch = pendingFetch;
+        if (fetch != null) {
+            cancelFetch();
+            fetch.callback().run();
+        }
+    }
+
+    private void cancelFetch() {
+        if (pendingFetch != null) {
+            pendingFetch.timer().cancel();
+            pendingFetch = null;
         }
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
     @JsonSubTypes.Type(value = PeerMessage.EarlyRequest.class, name = "earlyRequest"),
     @JsonSubTypes.Type(value = PeerMessage.OperationResponse.class, name = "operationResponse"),
     @JsonSubTypes.Type(value = PeerMessage.ClockRequest.class, name = "clockRequest"),
+    @JsonSubTypes.Type(value = PeerMessage.BoundRequest.class, name = "boundRequest"),
     @JsonSubTypes.Type(value = PeerMessage.ClockResponse.class, name = "clockResponse"),
     @JsonSubTypes.Type(value = PeerMessage.GatewayContact.class, name = "gatewayContact"),
     @JsonSubTypes.Type(value = PeerMessage.ArchiveRequest.class, name = "archiveRequest"),
@@ -39,7 +40,10 @@ public sealed interface PeerMessage {
     /** Asks the leader for its log time. {@code sentNs} is on the clock of the process that drew {@code processId}. */
     record ClockRequest(long processId, long sentNs) implements PeerMessage {}
 
-    /** Reports the log time of {@code term} at an instant after {@code request} arrived. */
+    /** Asks any replica for its upper bound on the log time of {@code term}. One that has none does not answer. */
+    record BoundRequest(ClockRequest request, long term) implements PeerMessage {}
+
+    /** Reports the log time of {@code term}, or an upper bound on it, at an instant after {@code request} arrived. */
     record ClockResponse(ClockRequest request, long term, long logTimeMs) implements PeerMessage {}
 
     /** Tells the leader that a gateway reaches the sender, in case none reaches the leader. */

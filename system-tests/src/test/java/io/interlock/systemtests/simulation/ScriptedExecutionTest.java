@@ -158,6 +158,22 @@ class ScriptedExecutionTest {
     }
 
     @Test
+    void leaderThatNeverProbedItsPredecessorContinuesFromTheBoundOfAPeer() {
+        String permitId = submitClose("A.SPARE", false).permitId();
+        SimulatedReplica first = group.getLeader();
+        first.getProcess().pause();
+        cluster.runForMs(400);
+        SimulatedReplica second = group.getLeader();
+
+        second.getProcess().pause();
+        first.getProcess().resume();
+        cluster.runForMs(1_500);
+
+        assertThat(group.getLeader()).isEqualTo(first).isNotEqualTo(second);
+        assertThat(dispatchPermit(permitId).outcome()).isEqualTo(Outcome.DISPATCHED);
+    }
+
+    @Test
     void jumpOfLogTimeDoesNotEndACommandInTheField() {
         String permitId = submitClose("A.Q9", true).permitId();
         cluster.runForMs(100);
