@@ -11,6 +11,8 @@ record ApiCall(HttpMethod method, String uri, String token, String contentType, 
         HEDGED,
         /** Idempotent and long-running: sent again only after a failure. */
         AFTER_FAILURE,
+        /** Idempotent, but its body is consumed as it arrives: sent again only after a failure before that body. */
+        BEFORE_BODY,
         /** Not idempotent: sent again only if no connection was established. */
         IF_UNSENT
     }

@@ -79,9 +79,10 @@ final class Caller {
         return client.executeCall(call, HttpClientResponse::body).thenApply(reply -> decodeReply(reply, replyType));
     }
 
-    /** Copies a response to {@code output} as it arrives. A retry would repeat output, so there is none. */
+    /** Copies a response to {@code output} as it arrives. A later retry would repeat output, so there is none. */
     CompletableFuture<Void> downloadTo(String uri, OutputStream output) {
-        ApiCall call = new ApiCall(HttpMethod.GET, uri, token, ApiHeaders.JSON, Buffer.buffer(), RetryPolicy.IF_UNSENT);
+        ApiCall call =
+                new ApiCall(HttpMethod.GET, uri, token, ApiHeaders.JSON, Buffer.buffer(), RetryPolicy.BEFORE_BODY);
         return client.executeCall(call, response -> copyBody(response, output));
     }
 

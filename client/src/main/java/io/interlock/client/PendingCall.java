@@ -35,6 +35,7 @@ final class PendingCall<T> {
     private final boolean[] isInFlight;
     private int inFlightCount;
     private int shedCount;
+    private boolean hasStartedBody;
     private long timerId = -1;
     private ApiException lastError;
 
@@ -109,6 +110,7 @@ final class PendingCall<T> {
     private Future<T> readResponse(Endpoint endpoint, HttpClientResponse response) {
         endpoint.recordResponse(response);
         if (response.statusCode() < 300) {
+            hasStartedBody = true;
             return bodyReader.apply(response);
         }
         return response.body()
@@ -129,7 +131,7 @@ final class PendingCall<T> {
         boolean isShedRepeatedly = lastError.getStatus() == ApiException.OVERLOADED
                 && ++shedCount >= MAX_SHED_ATTEMPTS
                 && inFlightCount == 0;
-        if (!lastError.isRetryable() || isShedRepeatedly || (wasSent && call.retryPolicy() == RetryPolicy.IF_UNSENT)) {
+        if (!lastError.isRetryable() || isShedRepeatedly || !allowsRetry(wasSent)) {
             failCall();
         } else if (lastError.getStatus() != ApiException.OVERLOADED) {
             // Only untried replicas are tried at once. The timer paces all further attempts.
@@ -138,6 +140,14 @@ final class PendingCall<T> {
                 sendRequest(next);
             }
         }
+    }
+
+    private boolean allowsRetry(boolean wasSent) {
+        return switch (call.retryPolicy()) {
+            case HEDGED, AFTER_FAILURE -> true;
+            case BEFORE_BODY -> !hasStartedBody;
+            case IF_UNSENT -> !wasSent;
+        };
     }
 
     private void scheduleTimer() {

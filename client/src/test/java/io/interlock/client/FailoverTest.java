@@ -1,5 +1,6 @@
 package io.interlock.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,8 +10,12 @@ import io.interlock.protocol.http.Problem;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,8 +94,41 @@ class FailoverTest {
     }
 
     @Test
+    void downloadsFromAnotherReplicaIfOneHasNoQuorum() {
+        Session session = connect(
+                60_000, List.of(failWith(503), request -> request.response().end("backup")));
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        session.getAdministration().downloadBackup(output).join();
+        assertThat(output.toString(UTF_8)).isEqualTo("backup");
+    }
+
+    @Test
+    void neverRepeatsADownloadThatHasWrittenOutput() {
+        CompletableFuture<HttpServerRequest> received = new CompletableFuture<>();
+        Session session = connect(60_000, List.of(request -> {
+            request.response().setChunked(true).write("part");
+            received.complete(request);
+        }));
+        ByteArrayOutputStream output = new ByteArrayOutputStream() {
+            @Override
+            public void flush() {
+                closeConnection(received.join());
+            }
+        };
+        assertThatThrownBy(session.getAdministration().downloadBackup(output)::join)
+                .hasMessageContaining("HTTP 503");
+        assertThat(output.toString(UTF_8)).isEqualTo("part");
+    }
+
+    @Test
     void limitsRetriesWhileTheClusterShedsLoad() {
-        Session session = connect(60_000, List.of(failWith(429)));
+        Session session = connect(
+                60_000,
+                List.of(request -> failWith(request.method().equals(HttpMethod.GET) ? 404 : 429)
+                        .accept(request)));
+        // This opens the connection. An attempt that times out while it waits for one is never received.
+        assertThatThrownBy(session.getStatus()::join).hasMessageContaining("HTTP 404");
+        receivedBodies.clear();
         long startNs = System.nanoTime();
         List<CompletableFuture<Acknowledgement>> calls =
                 Stream.generate(session::commitNoOperation).limit(2000).toList();
@@ -145,7 +183,9 @@ class FailoverTest {
     }
 
     private String startReplica(Consumer<HttpServerRequest> behavior) {
-        HttpServer server = vertx.createHttpServer()
+        // As on a real replica, the stream limit exceeds the client's limit on pending calls.
+        HttpServer server = vertx.createHttpServer(
+                        new HttpServerOptions().setInitialSettings(new Http2Settings().setMaxConcurrentStreams(8192)))
                 .requestHandler(request -> request.body().onSuccess(body -> {
                     if (request.path().startsWith("/health/")) {
                         request.response().end();
