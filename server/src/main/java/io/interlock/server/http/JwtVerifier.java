@@ -13,6 +13,7 @@ import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
@@ -41,6 +42,9 @@ final class JwtVerifier {
     /** Cached signing keys stay usable this long while the provider is unreachable. */
     private static final Duration PROVIDER_OUTAGE_TOLERANCE = Duration.ofHours(12);
 
+    /** The library's default of 500 ms is too short for a distant or busy provider. */
+    private static final int PROVIDER_TIMEOUT_MS = 5_000;
+
     private record VerifiedToken(String user, Instant validUntil) {}
 
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
@@ -51,7 +55,9 @@ final class JwtVerifier {
     JwtVerifier(OidcSettings settings, Executor workers) {
         this.workers = workers;
         userClaim = requireNonNullElse(settings.userClaim(), "sub");
-        JWKSource<SecurityContext> keys = JWKSourceBuilder.create(parseKeysUrl(settings.jwksUrl()))
+        var retriever = new DefaultResourceRetriever(
+                PROVIDER_TIMEOUT_MS, PROVIDER_TIMEOUT_MS, JWKSourceBuilder.DEFAULT_HTTP_SIZE_LIMIT);
+        JWKSource<SecurityContext> keys = JWKSourceBuilder.create(parseKeysUrl(settings.jwksUrl()), retriever)
                 .outageTolerant(PROVIDER_OUTAGE_TOLERANCE.toMillis())
                 .build();
         processor.setJWSKeySelector(new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys));

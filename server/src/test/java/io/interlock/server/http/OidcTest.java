@@ -27,6 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Signs in with the JWTs of a provider whose keys a local server publishes. */
 class OidcTest {
     private static final String ISSUER = "https://provider.example";
+    /** Exceeds the default timeout of the JWT library. */
+    private static final long PROVIDER_DELAY_MS = 700;
+
     private static Vertx vertx;
     private static RSAKey key;
     private static TestReplica replica;
@@ -36,7 +39,8 @@ class OidcTest {
         key = generateKey();
         vertx = Vertx.vertx();
         HttpServer provider = vertx.createHttpServer()
-                .requestHandler(request -> request.response().end(new JWKSet(key).toString()))
+                .requestHandler(request -> vertx.setTimer(
+                        PROVIDER_DELAY_MS, timerId -> request.response().end(new JWKSet(key).toString())))
                 .listen(0, "127.0.0.1")
                 .await();
         replica = new TestReplica(
