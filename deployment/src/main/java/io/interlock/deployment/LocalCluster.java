@@ -6,6 +6,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.server.warmup.ProcessWarmUp;
+import io.interlock.transport.PortAllocator;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** Replicas, gateways and simulated stations as child processes on loopback ports. No child is restarted. */
 public final class LocalCluster implements AutoCloseable {
@@ -42,10 +42,8 @@ public final class LocalCluster implements AutoCloseable {
         boolean usesOptimizingCompiler = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_OPTIMIZATION
                 && model.switches().size() >= MIN_SWITCHES_FOR_OPTIMIZATION;
         jvmOptions = usesOptimizingCompiler ? List.of() : FAST_START_OPTIONS;
-        List<Integer> iec104Ports = Stream.generate(() -> ports.allocatePorts(1))
-                .limit(Math.clamp(
-                        options.iec104StationCount, 0, model.stations().size()))
-                .toList();
+        List<Integer> iec104Ports = ports.allocatePortList(
+                Math.clamp(options.iec104StationCount, 0, model.stations().size()));
         var fieldSettings = new SimulatedField.Settings(
                 options.updateRate,
                 options.stationsPerProcess,

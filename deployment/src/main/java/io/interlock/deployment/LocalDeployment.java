@@ -6,6 +6,7 @@ import io.interlock.core.rules.RuleModes;
 import io.interlock.deployment.Deployment.Host;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
+import io.interlock.transport.PortAllocator;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -12,12 +12,12 @@ import io.interlock.server.process.ReplicaConfiguration;
 import io.interlock.server.process.ReplicaProcess;
 import io.interlock.simulator.SimulatorConfiguration;
 import io.interlock.simulator.SimulatorProcess;
+import io.interlock.transport.PortAllocator;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** A small cluster and its simulated field in this JVM, with real sockets, TLS and files, to train an {@link AotCache}. */
 public final class SingleProcessCluster implements AutoCloseable {
@@ -48,9 +48,7 @@ public final class SingleProcessCluster implements AutoCloseable {
         new ClusterInitializer(directory, deployment, model)
                 .initializeCluster(RuleModes.DEFAULTS, new InitialUsers().addSimulationUsers());
         SimulatedField field = new SimulatedField(directory, deployment, model);
-        List<Integer> iec104Ports = Stream.generate(() -> ports.allocatePorts(1))
-                .limit(IEC104_STATION_COUNT)
-                .toList();
+        List<Integer> iec104Ports = ports.allocatePortList(IEC104_STATION_COUNT);
         Map<String, Path> simulatorFiles = field.writeConfigurations(
                 new SimulatedField.Settings(UPDATE_RATE, STATION_COUNT, false, iec104Ports, false));
         clusterFile = field.createClusterFile(id -> 0);

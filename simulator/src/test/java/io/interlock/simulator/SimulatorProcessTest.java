@@ -1,6 +1,7 @@
 package io.interlock.simulator;
 
 import static io.interlock.core.model.Position.CLOSED;
+import static io.interlock.transport.TestPorts.findFreePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.model.TestNetworkBuilder;
@@ -10,8 +11,6 @@ import io.interlock.simulator.SimulatorConfiguration.HostedStation;
 import io.interlock.transport.Identity;
 import io.interlock.transport.TestCertificates;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -52,21 +51,19 @@ class SimulatorProcessTest {
         TestCertificates certificates = new TestCertificates(directory);
         certificates.writeFiles(SimulatorConfiguration.IDENTITY);
         certificates.writeFiles(new Identity(Identity.Role.STATION, "A"));
-        try (ServerSocket gridSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                ServerSocket controlSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            configuration = new SimulatorConfiguration(
-                    directory,
-                    "127.0.0.1:" + gridSocket.getLocalPort(),
-                    new Grid(
-                            directory.resolve("model.json"),
-                            directory.resolve("field.state"),
-                            "127.0.0.1:" + controlSocket.getLocalPort(),
-                            token,
-                            0,
-                            false),
-                    List.of(new HostedStation("A", List.of(), null)),
-                    directory.resolve("record.jsonl"));
-        }
+
+        configuration = new SimulatorConfiguration(
+                directory,
+                "127.0.0.1:" + findFreePort(),
+                new Grid(
+                        directory.resolve("model.json"),
+                        directory.resolve("field.state"),
+                        "127.0.0.1:" + findFreePort(),
+                        token,
+                        0,
+                        false),
+                List.of(new HostedStation("A", List.of(), null)),
+                directory.resolve("record.jsonl"));
         startProcess();
     }
 

@@ -1,19 +1,15 @@
 package io.interlock.transport;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-
-/** Loopback ports for tests that must know an address before they listen on it. */
+/**
+ * Loopback ports for tests that must know an address before they listen on it. Each stays reserved until this JVM ends,
+ * whereas the kernel may give a released ephemeral port to another process.
+ */
 public final class TestPorts {
+    private static final PortAllocator ALLOCATOR = new PortAllocator();
+
     private TestPorts() {}
 
-    public static int findFreePort() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    public static synchronized int findFreePort() {
+        return ALLOCATOR.allocatePorts(1);
     }
 }

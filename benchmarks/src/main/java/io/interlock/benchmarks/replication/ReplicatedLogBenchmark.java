@@ -1,9 +1,9 @@
 package io.interlock.benchmarks.replication;
 
 import io.interlock.deployment.CertificateIssuer;
-import io.interlock.deployment.PortAllocator;
 import io.interlock.replication.storage.FileStorage;
 import io.interlock.replication.storage.WritableFile;
+import io.interlock.transport.PortAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

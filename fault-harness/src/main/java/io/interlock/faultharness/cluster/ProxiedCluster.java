@@ -14,13 +14,13 @@ import io.interlock.deployment.Deployment;
 import io.interlock.deployment.Deployment.Host;
 import io.interlock.deployment.DeploymentDirectory;
 import io.interlock.deployment.InitialUsers;
-import io.interlock.deployment.PortAllocator;
 import io.interlock.deployment.SimulatedField;
 import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.Observation;
 import io.interlock.protocol.codec.Json;
 import io.interlock.transport.Addresses;
 import io.interlock.transport.Identity;
+import io.interlock.transport.PortAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +30,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * A generated grid, two gateways, the replicas and one spare replica that is not a member. Every link to a replica,
@@ -81,9 +80,7 @@ public final class ProxiedCluster implements AutoCloseable {
             aotCache.createIfMissing();
         }
         SimulatedField field = new SimulatedField(directory, deployment, model);
-        List<Integer> iec104Ports = Stream.generate(() -> ports.allocatePorts(1))
-                .limit((long) settings.stationCount() * settings.iec104Percent() / 100)
-                .toList();
+        List<Integer> iec104Ports = ports.allocatePortList(settings.stationCount() * settings.iec104Percent() / 100);
         Map<String, Path> simulatorFiles = field.writeConfigurations(
                 new SimulatedField.Settings(settings.updateRate(), settings.stationCount(), false, iec104Ports, true));
         addProcess(SIMULATOR, "simulate", requireNonNull(simulatorFiles.get(SIMULATOR)));

@@ -101,10 +101,11 @@ class EventStreamTest {
             String model = Json.format(TestReplica.createModel()
                     .addBreaker("Q5", "n2", "n3", Position.OPEN)
                     .buildDefinition());
-            String changeId = replica.requestJson("POST", "/v1/model?justification=new%20bay", "admin1", model)
+            String changeId = replica.requestJson(
+                            "POST", "/v1/model?requestId=propose&justification=new%20bay", "admin1", model)
                     .get("id")
                     .asText();
-            replica.requestJson("POST", "/v1/changes/" + changeId + "/approve", "admin2", "{}");
+            replica.requestJson("POST", "/v1/changes/" + changeId + "/approve", "admin2", "{'requestId':'approve'}");
             assertThat(readEvent(lines, "colors").get("sections").fieldNames())
                     .toIterable()
                     .contains("bus", "n3");
@@ -113,14 +114,14 @@ class EventStreamTest {
 
     @Test
     void endsWhenItsTokenIsRevoked() {
-        String request = "{'label':'l','tokenHash':'" + Tokens.hashToken("temporary") + "'}";
+        String request = "{'requestId':'issue','label':'l','tokenHash':'" + Tokens.hashToken("temporary") + "'}";
         String tokenId = replica.requestJson("POST", "/v1/tokens", "operator", request)
                 .get("id")
                 .asText();
         try (Stream<String> stream = replica.streamLines(replica.createRequest("/v1/events", "temporary"))) {
             Iterator<String> lines = stream.iterator();
             readEvent(lines, "heartbeat");
-            replica.requestJson("DELETE", "/v1/tokens/" + tokenId, "operator", "");
+            replica.requestJson("DELETE", "/v1/tokens/" + tokenId + "?requestId=revoke", "operator", "");
             submitCommand("after-revocation");
             lines.forEachRemaining(line -> assertThat(line).doesNotContain("after-revocation"));
         }

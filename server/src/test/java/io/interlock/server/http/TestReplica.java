@@ -1,5 +1,6 @@
 package io.interlock.server.http;
 
+import static io.interlock.core.testing.Polling.waitUntil;
 import static io.interlock.transport.TestPorts.findFreePort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,7 +39,7 @@ final class TestReplica implements AutoCloseable {
     final int port = findFreePort();
     private final ReplicaProcess process;
 
-    TestReplica(Path directory, OidcSettings oidc) throws IOException, InterruptedException {
+    TestReplica(Path directory, OidcSettings oidc) throws IOException {
         new TestCertificates(directory).writeFiles(new Identity(Identity.Role.REPLICA, "r1"), "127.0.0.1");
         ReplicaConfiguration configuration = ReplicaConfiguration.of(
                 "r1",
@@ -56,10 +57,7 @@ final class TestReplica implements AutoCloseable {
                         createAccount("admin1", Role.ADMINISTRATOR),
                         createAccount("admin2", Role.ADMINISTRATOR)));
         process = ReplicaProcess.start(configuration);
-        for (int attempt = 0; sendRequest("GET", "/health/ready", "", "").statusCode() != 200; attempt++) {
-            assertThat(attempt).isLessThan(1200);
-            Thread.sleep(50);
-        }
+        assertThat(sendRequest("GET", "/health/ready", "", "").statusCode()).isEqualTo(200);
     }
 
     static TestNetworkBuilder createModel() {
@@ -81,7 +79,7 @@ final class TestReplica implements AutoCloseable {
         HttpRequest request = createRequest(path, token)
                 .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
                 .build();
-        return CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+        return sendUntilAnswered(request, HttpResponse.BodyHandlers.ofString());
     }
 
     JsonNode requestJson(String method, String path, String token, String body) {
@@ -91,9 +89,15 @@ final class TestReplica implements AutoCloseable {
     }
 
     Stream<String> streamLines(HttpRequest.Builder request) {
-        return CLIENT.sendAsync(request.build(), HttpResponse.BodyHandlers.ofLines())
-                .join()
+        return sendUntilAnswered(request.build(), HttpResponse.BodyHandlers.ofLines())
                 .body();
+    }
+
+    /** Retries as the API requires of a client: a replica answers 429 or 503 after a stall of its threads or disk. */
+    private static <T> HttpResponse<T> sendUntilAnswered(HttpRequest request, HttpResponse.BodyHandler<T> bodyHandler) {
+        return waitUntil(
+                () -> CLIENT.sendAsync(request, bodyHandler).join(),
+                response -> response.statusCode() != 429 && response.statusCode() != 503);
     }
 
     static JsonNode parseJson(String text) {

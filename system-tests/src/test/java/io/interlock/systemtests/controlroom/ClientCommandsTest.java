@@ -1,6 +1,7 @@
 package io.interlock.systemtests.controlroom;
 
 import static io.interlock.core.testing.Polling.waitUntil;
+import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,11 +14,12 @@ import io.interlock.client.ServiceStatus;
 import io.interlock.client.Session;
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.deployment.PortAllocator;
 import io.interlock.protocol.codec.Json;
 import io.interlock.systemtests.harness.Cli;
+import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.Programs;
 import io.interlock.systemtests.harness.TestCluster;
+import io.interlock.transport.PortAllocator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -30,10 +32,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Uses each client command, and the manual's curl walk-through, on a real cluster. Each test restores what it switches. */
+@ExtendWith(ClusterLogReporter.class)
 class ClientCommandsTest {
     private static final ModelDefinition MODEL = GridGenerator.generate(20, 1);
 
@@ -44,13 +49,21 @@ class ClientCommandsTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.start(Files.createDirectory(directory.resolve("cluster")), MODEL);
+        cluster = TestCluster.start(
+                Files.createDirectory(directory.resolve("cluster")),
+                MODEL,
+                options -> options.withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
         cluster.updateField("/settings", "{'travelTimePercent': 1}");
     }
 
     @AfterAll
     static void stopCluster() {
         cluster.close();
+    }
+
+    @BeforeEach
+    void waitForAllLinks() {
+        cluster.waitForAllLinks();
     }
 
     @Test
@@ -163,8 +176,10 @@ class ClientCommandsTest {
                 Pattern.compile("CLOSED +S1.132.L1.Q0").asPredicate());
 
         String release = "permits release " + permit + " --drive-disabled --justification locked";
-        assertThat(runCommand(0, release)).contains("IN_DOUBT");
-        assertThat(runCommand(0, release + " --user operator2")).contains("RELEASED");
+        // A change of leader restarts the wait for the delivery deadline.
+        assertThat(retryCommand(release, "before its delivery deadline")).contains("IN_DOUBT");
+        assertThat(retryCommand(release + " --user operator2", "before its delivery deadline"))
+                .contains("RELEASED");
         assertThat(runCommand(0, "permits")).doesNotContain(permit);
     }
 
@@ -201,9 +216,9 @@ class ClientCommandsTest {
                 assertThat(session.getDecision(decision).join().device()).isEqualTo("S1.132.L1.Q8");
                 waitUntil(() -> session.getStatus().join(), ServiceStatus::ready);
                 if ("r4".equals(session.getStatus().join().leaderId())) {
-                    runCommand(0, "cluster transfer-leadership --user admin1");
+                    transferLeadership();
                 }
-                runCommand(0, "cluster remove r4 --user admin1");
+                retryCommand("cluster remove r4 --user admin1", "which is no majority");
                 waitUntil(() -> runCommand(0, "cluster"), members -> !members.contains("r4"));
             } finally {
                 replica.destroyForcibly().onExit().join();
@@ -230,9 +245,12 @@ class ClientCommandsTest {
                 .contains("laptop", "tablet")
                 .doesNotContain("admin1");
         runCommand(0, "token revoke " + created.at("/reply/id").asText() + " --user admin1");
+        // A replica checks a known token against its local state.
+        cluster.waitForReplication();
         runCommand(3, "submit close S2.132.L1.Q8 --token-file @own-token");
         applyChange("user update kim --role operator --disabled");
         assertThat(runCommand(0, "user")).containsPattern("kim +OPERATOR +true");
+        cluster.waitForReplication();
         runCommand(3, "submit close S2.132.L1.Q8 --token-file @token");
     }
 
@@ -259,12 +277,16 @@ class ClientCommandsTest {
         runCommand(0, "model download --output @active.json");
         assertThat(directory.resolve("active.json")).hasSameTextualContentAs(directory.resolve("proposed.json"));
         assertThat(runCommand(0, "search renamed")).containsPattern("STATION +S20");
-        waitUntil(() -> runCommand(0, "status"), status -> status.contains("20/20"));
+        cluster.waitForAllLinks();
     }
 
     @Test
     void managesTheCluster() {
-        assertThat(runCommand(0, "status")).contains("LEADER").hasLineCount(4);
+        // The status is a sample of each replica's local state, which may fall into an election or a pause.
+        Cli.Result status = waitUntil(
+                () -> executeCommand("status"),
+                result -> result.exitCode() == 0 && result.output().contains("LEADER"));
+        assertThat(status.output()).contains("20/20").hasLineCount(4);
         assertThat(runCommand(0, "stations")).hasLineCount(21);
         assertThat(runCommand(0, "stations links")).contains("FRESH", "g1,g2");
         runCommand(3, "backup --output @backup.gz");
@@ -273,12 +295,16 @@ class ClientCommandsTest {
         assertThat(directory.resolve("backup.gz")).isNotEmptyFile();
 
         String oldLeader = cluster.findLeader();
-        runCommand(0, "cluster transfer-leadership --user admin1");
+        transferLeadership();
         waitUntil(cluster::findLeader, leader -> !leader.equals(oldLeader));
         assertThat(runCommand(2, "cluster add r4 no-port --user admin1")).contains("host:port");
         runCommand(0, "cluster add r1 " + queryJson(0, "/0/address", "cluster") + " --user admin1");
         runCommand(3, "cluster remove r1");
         assertThat(runCommand(0, "cluster")).contains("r1", "r2", "r3");
+    }
+
+    private static void transferLeadership() {
+        retryCommand("cluster transfer-leadership --user admin1", "HTTP 503");
     }
 
     private static void applyChange(String proposal) {
@@ -297,8 +323,28 @@ class ClientCommandsTest {
         return Json.read(text.getBytes(UTF_8), JsonNode.class);
     }
 
-    /** Runs a command in this JVM and returns its output. "@name" stands for a file in the test's directory. */
+    /** Returns the output of a command, which must exit with {@code expectedExitCode}. */
     private static String runCommand(int expectedExitCode, String commandLine) {
+        return requireExitCode(expectedExitCode, commandLine, executeCommand(commandLine));
+    }
+
+    /** Repeats a command while it prints {@code transientError}. It must then succeed. */
+    private static String retryCommand(String commandLine, String transientError) {
+        return requireExitCode(
+                0,
+                commandLine,
+                waitUntil(
+                        () -> executeCommand(commandLine),
+                        result -> !result.output().contains(transientError)));
+    }
+
+    private static String requireExitCode(int expectedExitCode, String commandLine, Cli.Result result) {
+        assertThat(result.exitCode()).as("%s: %s", commandLine, result.output()).isEqualTo(expectedExitCode);
+        return result.output();
+    }
+
+    /** Runs a command in this JVM. "@name" stands for a file in the test's directory. */
+    private static Cli.Result executeCommand(String commandLine) {
         String[] arguments = Stream.of((commandLine + " --cluster @cluster --timeout-ms 60000").split(" "))
                 .map(word -> word.startsWith("@")
                         ? directory.resolve(word.substring(1)).toString()
@@ -309,7 +355,6 @@ class ClientCommandsTest {
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(output))
                 .execute(arguments);
-        assertThat(exitCode).as("%s: %s", commandLine, output).isEqualTo(expectedExitCode);
-        return output.toString();
+        return new Cli.Result(exitCode, output.toString());
     }
 }

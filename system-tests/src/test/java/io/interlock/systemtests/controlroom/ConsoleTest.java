@@ -8,6 +8,7 @@ import io.interlock.client.Session;
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.protocol.codec.Json;
+import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.Programs;
 import io.interlock.systemtests.harness.TestCluster;
 import java.nio.file.Path;
@@ -18,10 +19,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
 /** Operates the console in a real browser. Line L1 is tapped, with ends at S1, S2 and S3. */
+@ExtendWith(ClusterLogReporter.class)
 class ConsoleTest {
     private static final String MARKUP = "<b class=injected>Ashby</b>";
     private static final String EARTHING_SWITCH = "S1.132.L1.Q8";

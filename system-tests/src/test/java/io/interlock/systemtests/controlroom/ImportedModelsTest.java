@@ -1,7 +1,9 @@
 package io.interlock.systemtests.controlroom;
 
 import static io.interlock.systemtests.controlroom.Plans.createPlan;
+import static io.interlock.systemtests.controlroom.Plans.restoreLine;
 import static io.interlock.systemtests.controlroom.Plans.runPlan;
+import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +14,7 @@ import io.interlock.core.schedule.PlanRequest;
 import io.interlock.modelimport.ConformityModels;
 import io.interlock.modelimport.ModelImporter;
 import io.interlock.protocol.codec.Json;
+import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.TestCluster;
 import io.interlock.workload.SimulatorClient;
 import java.io.IOException;
@@ -23,11 +26,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs ENTSO-E's conformity models as unconnected networks of one cluster. */
+@ExtendWith(ClusterLogReporter.class)
 class ImportedModelsTest {
     private static final Map<String, String> PATTERNS_BY_MODEL = new TreeMap<>(Map.of(
             "MiniGrid",
@@ -56,7 +61,8 @@ class ImportedModelsTest {
                     element -> merged.withArrayProperty(list).add(prefixIds((ObjectNode) element, name + "/"))));
         }
         model = Json.read(Json.write(merged), ModelDefinition.class);
-        cluster = TestCluster.start(directory, model);
+        cluster = TestCluster.start(
+                directory, model, options -> options.withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
         cluster.updateField("/settings", "{'travelTimePercent': 0}");
     }
 
@@ -82,7 +88,7 @@ class ImportedModelsTest {
                 .findFirst()
                 .orElseThrow();
         runPlan(session, createPlan(session, PlanRequest.Goal.ISOLATE_AND_EARTH, line));
-        runPlan(session, createPlan(session, PlanRequest.Goal.RESTORE, line));
+        restoreLine(session, line);
         try (SimulatorClient simulator = new SimulatorClient(cluster.getClusterFile())) {
             assertThat(simulator.getAccidents().count()).isZero();
         }

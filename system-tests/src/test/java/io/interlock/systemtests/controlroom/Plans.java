@@ -1,5 +1,7 @@
 package io.interlock.systemtests.controlroom;
 
+import static io.interlock.core.testing.Polling.waitUntil;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.client.Session;
@@ -8,9 +10,13 @@ import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
 import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.core.state.log.PermitRecord.Delivery;
+import io.interlock.core.topology.Reading;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Requests plans for lines, and runs them in the field. */
@@ -22,15 +28,37 @@ final class Plans {
                 .join();
     }
 
+    /** No plan exists while a station of {@code line} is stale. */
+    static void restoreLine(Session session, String line) {
+        runPlan(session, waitUntil(() -> createPlan(session, PlanRequest.Goal.RESTORE, line), Plan::feasible));
+    }
+
     static void runPlan(Session session, Plan plan) {
         assertThat(plan.steps()).as("%s", plan).isNotEmpty();
-        for (ScheduleStep step : plan.steps()) {
-            Decision decision = session.submitCommand(new Request.Command(
-                            UUID.randomUUID().toString(), step.device(), step.action(), step.synchronize(), null, true))
-                    .join();
-            assertThat(decision.outcome()).as("%s", decision).isEqualTo(Outcome.DISPATCHED);
-            Permit permit = session.awaitFieldResult(decision.permitId()).join();
-            assertThat(permit.state()).as("%s", permit).isEqualTo(PermitState.COMPLETED);
+        plan.steps().forEach(step -> waitUntil(() -> attemptStep(session, step), Optional::isEmpty));
+    }
+
+    /**
+     * Returns empty once {@code step} has completed. A stall of the host makes readings stale, and lets a delivery
+     * deadline pass; the resulting refusal or failed permit is returned. Any other outcome fails the test.
+     */
+    private static Optional<Resource> attemptStep(Session session, ScheduleStep step) {
+        long startNs = System.nanoTime();
+        Decision decision = session.submitCommand(new Request.Command(
+                        UUID.randomUUID().toString(), step.device(), step.action(), step.synchronize(), null, true))
+                .join();
+        if (decision.reasons().stream()
+                .flatMap(reason -> reason.unknownDevices().stream())
+                .anyMatch(device -> device.cause() == Reading.STALE)) {
+            return Optional.of(decision);
         }
+        assertThat(decision.outcome()).as("%s", decision).isEqualTo(Outcome.DISPATCHED);
+        Permit permit = session.awaitFieldResult(decision.permitId()).join();
+        if (permit.state() == PermitState.FAILED
+                && NANOSECONDS.toMillis(System.nanoTime() - startNs) > Delivery.WINDOW_MS) {
+            return Optional.of(permit);
+        }
+        assertThat(permit.state()).as("%s", permit).isEqualTo(PermitState.COMPLETED);
+        return Optional.empty();
     }
 }

@@ -1,7 +1,9 @@
 package io.interlock.systemtests.controlroom;
 
 import static io.interlock.systemtests.controlroom.Plans.createPlan;
+import static io.interlock.systemtests.controlroom.Plans.restoreLine;
 import static io.interlock.systemtests.controlroom.Plans.runPlan;
+import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.client.Session;
@@ -9,6 +11,7 @@ import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
+import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.TestCluster;
 import io.interlock.workload.SimulatorClient;
 import java.nio.file.Path;
@@ -17,9 +20,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs generated plans against the simulator, whose own physical model counts the accidents. */
+@ExtendWith(ClusterLogReporter.class)
 class PlansTest {
     private static final int LINE_COUNT = 200;
 
@@ -28,7 +33,10 @@ class PlansTest {
         ModelDefinition model = GridGenerator.generate(150, 1);
         List<ModelDefinition.Branch> lines = new ArrayList<>(model.lines());
         Collections.shuffle(lines, new Random(1));
-        try (TestCluster cluster = TestCluster.start(directory, model, options -> options.withHttps(true));
+        try (TestCluster cluster = TestCluster.start(
+                        directory,
+                        model,
+                        options -> options.withHttps(true).withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
                 SimulatorClient simulator = new SimulatorClient(cluster.getClusterFile())) {
             cluster.updateField("/settings", "{'travelTimePercent': 0}");
             Session session = cluster.openSession("operator1");
@@ -43,7 +51,7 @@ class PlansTest {
                 if (!isolation.steps().isEmpty() && isolation.overrides().isEmpty()) {
                     assertThat(isolation.steps().getLast().device()).endsWith(".Q8");
                     runPlan(session, isolation);
-                    runPlan(session, createPlan(session, PlanRequest.Goal.RESTORE, line));
+                    restoreLine(session, line);
                     executedCount++;
                 }
             }

@@ -1,5 +1,7 @@
 package io.interlock.systemtests.harness;
 
+import static io.interlock.core.testing.Polling.waitUntil;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -33,6 +35,13 @@ public final class RawHttp {
     }
 
     private RawHttp() {}
+
+    /** Repeats an idempotent request after status 429 or 503, as the API requires of a client. */
+    public static Response sendUntilAnswered(String method, String url, String token, String body) {
+        return waitUntil(
+                () -> sendRequest(method, url, token, body),
+                response -> response.status() != 429 && response.status() != 503);
+    }
 
     /** Single quotes in {@code body} stand for double quotes. */
     public static Response sendRequest(String method, String url, String token, String body) {

@@ -7,6 +7,7 @@ import io.interlock.client.ClientSettings;
 import io.interlock.client.ClusterFile;
 import io.interlock.client.InterlockClient;
 import io.interlock.client.Session;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.ChildProcess;
 import io.interlock.deployment.LocalCluster;
@@ -20,6 +21,12 @@ import java.util.function.UnaryOperator;
 
 /** A cluster of real processes, with clients and fault injection. */
 public final class TestCluster implements AutoCloseable {
+    /**
+     * For tests that inject no replica fault. The leader timeout must exceed the longest pause of a healthy process
+     * (docs/recovery.md), and concurrent builds and clusters cause longer pauses than the default allows.
+     */
+    public static final int BUSY_HOST_LEADER_TIMEOUT_MS = 500;
+
     private static final long CLIENT_TIMEOUT_MS = 60_000;
 
     private final LocalCluster cluster;
@@ -37,6 +44,7 @@ public final class TestCluster implements AutoCloseable {
             Path directory, ModelDefinition model, UnaryOperator<LocalClusterOptions> configurer) {
         Path modelFile = directory.resolve("model.json");
         ModelFiles.write(modelFile, model);
+        ClusterLogReporter.setClusterDirectory(directory);
         return new TestCluster(LocalCluster.start(configurer.apply(LocalClusterOptions.of(modelFile, directory))));
     }
 
@@ -93,6 +101,20 @@ public final class TestCluster implements AutoCloseable {
                 id -> id != null && getProcess(id).isAlive());
     }
 
+    /** Waits until every station is fresh and linked to both gateways. */
+    public void waitForAllLinks() {
+        waitUntil(
+                () -> openSession("operator1").listLinks().join(),
+                links -> links.stream()
+                        .allMatch(link -> link.status() == StationLink.Status.FRESH
+                                && link.gateways().size() == 2));
+    }
+
+    /** Waits until every replica has applied all entries that are committed now, by a linearizable read on each. */
+    public void waitForReplication() {
+        getReplicaIds().forEach(id -> openSession("operator1", id).listLinks().join());
+    }
+
     /** Sends a signal such as STOP or CONT to a process. */
     public void sendSignal(String processName, String signal) {
         Cli.Result result = Cli.runProcess(new ProcessBuilder(
@@ -111,7 +133,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     private void sendFieldRequest(String method, String path, String body) {
-        RawHttp.Response response = RawHttp.sendRequest(
+        RawHttp.Response response = RawHttp.sendUntilAnswered(
                 method, getClusterFile().simulatorUrl() + path, getClusterFile().simulatorToken(), body);
         assertThat(response.status()).as(response.body()).isBetween(200, 299);
     }

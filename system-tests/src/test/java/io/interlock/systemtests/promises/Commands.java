@@ -18,7 +18,7 @@ final class Commands {
     /** Returns the id of a new permit. */
     static String obtainPermit(Session session, String device, Action action) {
         Decision decision = session.requestPermit(device, action).join();
-        assertThat(decision.outcome()).as("%s", decision).isEqualTo(Outcome.PERMITTED);
+        assertOutcome(decision, Outcome.PERMITTED);
         return decision.permit().id();
     }
 
@@ -29,8 +29,12 @@ final class Commands {
                 result -> result.outcome() == expected);
     }
 
+    static void assertOutcome(Decision decision, Outcome expected) {
+        assertThat(decision.outcome()).as("%s", decision).isEqualTo(expected);
+    }
+
     static void assertRefused(Decision decision, ReasonCode expected) {
-        assertThat(decision.outcome()).isEqualTo(Outcome.REFUSED);
-        assertThat(decision.reasons()).map(Reason::code).contains(expected);
+        assertOutcome(decision, Outcome.REFUSED);
+        assertThat(decision.reasons()).as("%s", decision).map(Reason::code).contains(expected);
     }
 }

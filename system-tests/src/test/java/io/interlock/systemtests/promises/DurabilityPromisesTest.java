@@ -13,6 +13,7 @@ import io.interlock.core.api.Outcome;
 import io.interlock.core.rules.ReasonCode;
 import io.interlock.protocol.codec.FileAccess;
 import io.interlock.systemtests.harness.Cli;
+import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.RawHttp;
 import io.interlock.systemtests.harness.TestCluster;
 import java.io.IOException;
@@ -23,9 +24,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The guarantees on logged decisions through crashes, loss of quorum and restore, on real processes. */
+@ExtendWith(ClusterLogReporter.class)
 class DurabilityPromisesTest {
     @TempDir
     Path directory;
@@ -124,6 +127,8 @@ class DurabilityPromisesTest {
             Decision issued = cluster.openSession("operator1")
                     .requestPermit("F.spare1", CLOSE)
                     .join();
+            // The reported leader may have been deposed before it received the decision.
+            cluster.waitForReplication();
             String survivorId = cluster.findLeader();
             cluster.getReplicaIds().forEach(id -> cluster.getProcess(id).kill());
             cluster.getReplicaIds().stream()

@@ -2,7 +2,8 @@ package io.interlock.systemtests.promises;
 
 import static io.interlock.core.model.Action.CLOSE;
 import static io.interlock.core.model.Action.OPEN;
-import static io.interlock.core.testing.Polling.waitUntil;
+import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
+import static io.interlock.systemtests.promises.Commands.assertOutcome;
 import static io.interlock.systemtests.promises.Commands.assertRefused;
 import static io.interlock.systemtests.promises.Commands.obtainPermit;
 import static io.interlock.systemtests.promises.Commands.waitForPreview;
@@ -16,6 +17,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.rules.ReasonCode;
 import io.interlock.gateway.GatewayConfiguration;
 import io.interlock.protocol.codec.Json;
+import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.RawHttp;
 import io.interlock.systemtests.harness.TestCluster;
 import java.nio.file.Path;
@@ -25,11 +27,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A mixed cluster of real processes: stations A, B and C use IEC 104 over TLS, and T and F the station link. */
+@ExtendWith(ClusterLogReporter.class)
 class Iec104PromisesTest {
     private static TestCluster cluster;
 
@@ -37,7 +41,10 @@ class Iec104PromisesTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
-        cluster = TestCluster.start(directory, PromiseGrid.buildModel(), options -> options.withIec104Stations(3));
+        cluster = TestCluster.start(
+                directory,
+                PromiseGrid.buildModel(),
+                options -> options.withIec104Stations(3).withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
     }
 
     @AfterAll
@@ -47,11 +54,7 @@ class Iec104PromisesTest {
 
     @BeforeEach
     void waitForAllLinks() {
-        waitUntil(
-                () -> operator.listLinks().join(),
-                links -> links.stream()
-                        .allMatch(link -> link.status() == StationLink.Status.FRESH
-                                && link.gateways().size() == 2));
+        cluster.waitForAllLinks();
     }
 
     @ParameterizedTest
@@ -110,7 +113,7 @@ class Iec104PromisesTest {
         for (String device : List.of("A.Q0", "F.spare1")) {
             for (Action action : device.equals("A.Q0") ? List.of(OPEN, CLOSE) : List.of(CLOSE, OPEN)) {
                 String permitId = obtainPermit(operator, device, action);
-                assertThat(operator.dispatchPermit(permitId).join().outcome()).isEqualTo(Outcome.DISPATCHED);
+                assertOutcome(operator.dispatchPermit(permitId).join(), Outcome.DISPATCHED);
                 assertThat(operator.awaitFieldResult(permitId).join().state()).isEqualTo(PermitState.COMPLETED);
             }
         }

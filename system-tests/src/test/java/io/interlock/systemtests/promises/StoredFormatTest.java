@@ -13,13 +13,16 @@ import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.server.process.ReplicaConfiguration;
 import io.interlock.systemtests.harness.Cli;
+import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.TestCluster;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Opens the data that release 1.0.0 stored. The replication module has the fixture of the log's own files. */
+@ExtendWith(ClusterLogReporter.class)
 class StoredFormatTest {
     private static final Path FIXTURE = Path.of("src/test/fixtures/format-1");
 

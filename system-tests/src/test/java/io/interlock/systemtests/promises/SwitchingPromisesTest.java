@@ -2,6 +2,8 @@ package io.interlock.systemtests.promises;
 
 import static io.interlock.core.model.Action.CLOSE;
 import static io.interlock.core.model.Action.OPEN;
+import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
+import static io.interlock.systemtests.promises.Commands.assertOutcome;
 import static io.interlock.systemtests.promises.Commands.assertRefused;
 import static io.interlock.systemtests.promises.Commands.obtainPermit;
 import static io.interlock.systemtests.promises.Commands.waitForPreview;
@@ -13,6 +15,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Request;
 import io.interlock.core.rules.ReasonCode;
+import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,12 +24,15 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The guarantees on readings, permits and overrides, on real processes. */
+@ExtendWith(ClusterLogReporter.class)
 class SwitchingPromisesTest {
     private static TestCluster cluster;
 
@@ -38,12 +44,18 @@ class SwitchingPromisesTest {
         cluster = TestCluster.start(
                 directory,
                 PromiseGrid.buildModel(),
-                options -> options.withManualField(true).withHttps(true));
+                options ->
+                        options.withManualField(true).withHttps(true).withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
     }
 
     @AfterAll
     static void stopCluster() {
         cluster.close();
+    }
+
+    @BeforeEach
+    void waitForAllLinks() {
+        cluster.waitForAllLinks();
     }
 
     @ParameterizedTest
@@ -111,7 +123,7 @@ class SwitchingPromisesTest {
         waitForPreview(operator, "F.spare6", CLOSE, Outcome.REFUSED);
 
         assertRefused(operator.dispatchPermit(affectedPermitId).join(), ReasonCode.SECTION_CHANGED);
-        assertThat(operator.dispatchPermit(unaffectedPermitId).join().outcome()).isEqualTo(Outcome.DISPATCHED);
+        assertOutcome(operator.dispatchPermit(unaffectedPermitId).join(), Outcome.DISPATCHED);
     }
 
     @Test

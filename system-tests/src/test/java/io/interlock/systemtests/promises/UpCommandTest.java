@@ -10,6 +10,7 @@ import io.interlock.deployment.DeploymentDirectory;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.systemtests.harness.Cli;
+import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.RawHttp;
 import io.interlock.systemtests.harness.RawHttp.Response;
 import java.io.IOException;
@@ -23,9 +24,11 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Drives {@code up}, {@code init} and {@code audit} through the documented names only, without the product's client. */
+@ExtendWith(ClusterLogReporter.class)
 class UpCommandTest {
     @TempDir
     Path directory;
@@ -39,6 +42,7 @@ class UpCommandTest {
     void writeModel() {
         modelFile = directory.resolve("model.json");
         clusterDirectory = directory.resolve("my cluster");
+        ClusterLogReporter.setClusterDirectory(clusterDirectory);
         ModelFiles.write(modelFile, PromiseGrid.buildModel());
     }
 
@@ -67,7 +71,7 @@ class UpCommandTest {
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         String command = "{'requestId': '=1+1', 'device': 'A.Q8', 'action': 'CLOSE'}";
         Response first = postJson(0, "/v1/commands", command);
-        assertThat(first.getText("/outcome")).isEqualTo("PERMITTED");
+        assertThat(first.getText("/outcome")).as(first.body()).isEqualTo("PERMITTED");
         assertThat(postJson(1, "/v1/permits/" + first.getText("/permit/id") + "/dispatch", "{'requestId': 'b'}")
                         .getText("/outcome"))
                 .isEqualTo("DISPATCHED");
@@ -164,7 +168,7 @@ class UpCommandTest {
     }
 
     private Response postJson(int replicaIndex, String path, String body) {
-        return RawHttp.sendRequest(
+        return RawHttp.sendUntilAnswered(
                 "POST",
                 clusterFile.at("/replicas/" + replicaIndex + "/url").asText() + path,
                 clusterFile.at("/users/operator1/token").asText(),

@@ -1,6 +1,5 @@
-package io.interlock.deployment;
+package io.interlock.transport;
 
-import io.interlock.core.InvalidInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /**
  * Finds free loopback ports below the ephemeral range, so that no outgoing connection takes the port of a stopped
@@ -34,7 +34,7 @@ public final class PortAllocator implements AutoCloseable {
                         BLOCK_SIZE * ThreadLocalRandom.current().nextInt(MIN_PORT / BLOCK_SIZE, MAX_PORT / BLOCK_SIZE));
             } catch (IOException e) {
                 if (attempt == MAX_ATTEMPTS) {
-                    throw new InvalidInputException("no free loopback ports from " + MIN_PORT + " to " + MAX_PORT, e);
+                    throw new UncheckedIOException("no free loopback ports from " + MIN_PORT + " to " + MAX_PORT, e);
                 }
             }
         }
@@ -42,8 +42,13 @@ public final class PortAllocator implements AutoCloseable {
         return nextPort - count;
     }
 
+    /** Returns {@code count} free ports, which need not be consecutive. */
+    public List<Integer> allocatePortList(int count) {
+        return Stream.generate(() -> allocatePorts(1)).limit(count).toList();
+    }
+
     /** Reserves {@code count} ports of an earlier run again, or returns false if one of them is in use. */
-    boolean tryReservePorts(int basePort, int count) {
+    public boolean tryReservePorts(int basePort, int count) {
         int firstPort = basePort - basePort % BLOCK_SIZE;
         if (allocatedBlocks.contains(firstPort)) {
             return false;
