@@ -84,5 +84,12 @@ Tenfold load on 8e75c2b, on another machine, had p99 11, 8.4 and 14 ms (baseline
 machine. One capacity run on 4fb4dd1 gave 10,105 decisions/s at p99 10 ms.
 
 In steady state the leader now uses 0.5-0.7 cores at storm load, against 0.7-1.1. Short runs, start-up included, still used 25% more
-CPU time than the baseline's. The blackout row, at p99 11-19 ms, is worse than the 6-8 ms that 1.0.0 had on another machine; the two
-were not run alternately.
+CPU time than the baseline's.
+
+**The exact search lengthens the blackout's tail.** Alternately for 30 s, 1.0.0 had p99 7.6, 6.8 and 7.8 ms and p99.9 10 to 13. Commit e9cdfd1
+had p99 9.4, 10.5 and 15.5 (the last on a busy host) and p99.9 25 to 31. We replayed one run's 8,087 decisions on both versions. Their p99 is
+equal, but a few closings in dead stations with other permits take twice as long: 3 to 6 ms, and up to 20 ms on cold code. We kept the search,
+because the target is 25 ms.
+
+The profile of a check on the French grid is flat: explaining a refusal has 24%, the rules 32% and conflicts 17%. We found no single change
+that would move its median of 10 us.
