@@ -5,22 +5,19 @@ import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.RocksDbStore;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies an archive in steps, between which it may change: first the hash chain from the newest entry to the oldest,
- * then the checksums of each file.
+ * Verifies an archive in steps, between which it may change: the hash chain from the newest entry to the oldest,
+ * and the checksums of each file.
  */
 final class ArchiveScrubber {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveScrubber.class);
     private static final long STEP_BYTES = 1 << 20;
-
-    /** The pause after a background step, as a multiple of its duration. */
-    private static final int PAUSE_FACTOR = 4;
 
     private final RocksDbStore store;
     private final Queue<String> unverifiedFiles;
@@ -34,49 +31,13 @@ final class ArchiveScrubber {
         unverifiedFiles = new ArrayDeque<>(store.listTableFiles());
     }
 
-    /** Verifies at least {@code byteCount} more bytes, or all that remain. */
-    void verifyNextBytes(long byteCount) {
-        long remainingBytes = byteCount;
-        if (unverifiedVersion != null) {
-            remainingBytes -= verifyChain(unverifiedVersion, byteCount);
+    /** Verifies the links of at least {@code byteCount} more bytes of entries, or all that remain, within one scan. */
+    void verifyEntries(long byteCount) {
+        if (unverifiedVersion == null) {
+            return;
         }
-        while (remainingBytes > 0 && !unverifiedFiles.isEmpty()) {
-            remainingBytes -= store.verifyTableFile(unverifiedFiles.remove());
-        }
-    }
-
-    /** Verifies the rest on a new thread, which ends without an error if the store is closed. */
-    void finishInBackground(Consumer<RuntimeException> failureHandler) {
-        if (!isFinished()) {
-            Thread.ofPlatform().daemon().name("archive-scrubber").start(() -> {
-                try {
-                    verifyRest();
-                } catch (RuntimeException e) {
-                    if (!store.isClosed()) {
-                        failureHandler.accept(e);
-                    }
-                }
-            });
-        }
-    }
-
-    private boolean isFinished() {
-        return unverifiedVersion == null && unverifiedFiles.isEmpty();
-    }
-
-    private void verifyRest() {
-        while (!isFinished()) {
-            long startNs = System.nanoTime();
-            verifyNextBytes(STEP_BYTES);
-            LockSupport.parkNanos(PAUSE_FACTOR * (System.nanoTime() - startNs));
-        }
-        LOGGER.info("Verified the whole archive");
-    }
-
-    /** Verifies links from {@code lastVersion} backward, within one scan, and returns the number of bytes verified. */
-    private long verifyChain(long lastVersion, long byteCount) {
         ChainCursor cursor = new ChainCursor();
-        store.scan(Keys.ENTRY.createKey(0), Keys.ENTRY.createKey(lastVersion + 1), Order.DESCENDING, row -> {
+        store.scan(Keys.ENTRY.createKey(0), Keys.ENTRY.createKey(unverifiedVersion + 1), Order.DESCENDING, row -> {
             cursor.moveToPredecessor(StoredEntry.fromRow(row));
             return cursor.verifiedBytes < byteCount;
         });
@@ -84,7 +45,48 @@ final class ArchiveScrubber {
             cursor.moveToPredecessor(StoredEntry.ORIGIN);
             unverifiedVersion = null;
         }
-        return cursor.verifiedBytes;
+    }
+
+    /** Verifies the checksums of at least {@code byteCount} more bytes of files, or all that remain. */
+    void verifyFiles(long byteCount) {
+        long remainingBytes = byteCount;
+        while (remainingBytes > 0 && !unverifiedFiles.isEmpty()) {
+            remainingBytes -= store.verifyTableFile(unverifiedFiles.remove());
+        }
+    }
+
+    /** Verifies the rest on a new thread. The future never completes if the store is closed first. */
+    CompletableFuture<Void> finishInBackground() {
+        if (isFinished()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        Thread.ofPlatform().daemon().name("archive-scrubber").start(() -> {
+            try {
+                verifyRest();
+                result.complete(null);
+            } catch (RuntimeException e) {
+                if (!store.isClosed()) {
+                    result.completeExceptionally(e);
+                }
+            }
+        });
+        return result;
+    }
+
+    private boolean isFinished() {
+        return unverifiedVersion == null && unverifiedFiles.isEmpty();
+    }
+
+    /** Pauses for as long as each step took, which leaves half of the disk's time to the log. */
+    private void verifyRest() {
+        while (!isFinished()) {
+            long startNs = System.nanoTime();
+            verifyEntries(STEP_BYTES);
+            verifyFiles(STEP_BYTES);
+            LockSupport.parkNanos(System.nanoTime() - startNs);
+        }
+        LOGGER.info("Verified the whole archive");
     }
 
     private final class ChainCursor {

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,26 +20,30 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaStores {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStores.class);
 
+    /** Checksums are verified far faster than hashes. */
+    private static final long FOREGROUND_FILE_BYTES = 512 << 20;
+
+    /** If {@code verification} fails, the replica must stop, and its next start replaces {@code archive}. */
+    public record OpenedArchive(Archive archive, CompletableFuture<Void> verification) {}
+
     private ReplicaStores() {}
 
     /**
-     * Verifies the newest entries before it returns, and the rest in the background. RocksDB opens a truncated manifest
-     * without error, which leaves a gap just before the unflushed entries. It reports any other damage to the read that
-     * meets it.
-     *
-     * @param failureHandler receives the damage that is found in the background; the next start replaces the archive
+     * Verifies a bounded part of the archive before it returns, and the rest in the background. RocksDB opens a truncated
+     * manifest without error, which leaves a gap just before the unflushed entries, so that part includes them. It
+     * reports any other damage to the read that meets it.
      */
-    public static Archive openArchive(Path dataDirectory, Consumer<RuntimeException> failureHandler) {
-        return openArchive(dataDirectory, failureHandler, RocksDbStore.MAX_UNFLUSHED_BYTES);
+    public static OpenedArchive openArchive(Path dataDirectory) {
+        return openArchive(dataDirectory, RocksDbStore.MAX_UNFLUSHED_BYTES);
     }
 
-    static Archive openArchive(Path dataDirectory, Consumer<RuntimeException> failureHandler, long foregroundBytes) {
+    static OpenedArchive openArchive(Path dataDirectory, long foregroundEntryBytes) {
         return openOrReplace(dataDirectory.resolve(Archive.DIRECTORY_NAME), store -> {
             Archive archive = new Archive(store);
             ArchiveScrubber scrubber = new ArchiveScrubber(store);
-            scrubber.verifyNextBytes(foregroundBytes);
-            scrubber.finishInBackground(failureHandler);
-            return archive;
+            scrubber.verifyEntries(foregroundEntryBytes);
+            scrubber.verifyFiles(FOREGROUND_FILE_BYTES);
+            return new OpenedArchive(archive, scrubber.finishInBackground());
         });
     }
 

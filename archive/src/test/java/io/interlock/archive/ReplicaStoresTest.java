@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,8 +29,6 @@ class ReplicaStoresTest {
         FLIP,
         DELETE
     }
-
-    private final CompletableFuture<RuntimeException> backgroundFailure = new CompletableFuture<>();
 
     @TempDir
     Path directory;
@@ -73,9 +70,10 @@ class ReplicaStoresTest {
             store.deleteRange(Keys.ENTRY.createKey(missingVersion), Keys.ENTRY.createKey(missingVersion + 1));
         }
 
-        try (Archive archive = ReplicaStores.openArchive(directory, backgroundFailure::complete, 1)) {
+        ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(directory, 1);
+        try (Archive archive = opened.archive()) {
             assertThat(archive.getLastVersion()).isEqualTo(ENTRIES.getLast().networkVersion());
-            assertThat(backgroundFailure.orTimeout(1, TimeUnit.MINUTES).join())
+            assertThatThrownBy(() -> opened.verification().get(1, TimeUnit.MINUTES))
                     .hasMessageEndingWith("breaks at network version "
                             + ENTRIES.get(missingIndex + 1).networkVersion());
         }
@@ -114,12 +112,12 @@ class ReplicaStoresTest {
         try (RocksDbStore store = openStore()) {
             Archive archive = new Archive(store);
             ArchiveScrubber scrubber = new ArchiveScrubber(store);
-            scrubber.verifyNextBytes(1);
+            scrubber.verifyEntries(1);
 
             archive.removeEntriesFrom(ENTRIES.get(8).networkVersion());
             archive.append(ENTRIES.subList(10, ENTRIES.size()));
 
-            assertThatCode(() -> scrubber.verifyNextBytes(Long.MAX_VALUE)).doesNotThrowAnyException();
+            assertThatCode(() -> scrubber.verifyEntries(Long.MAX_VALUE)).doesNotThrowAnyException();
         }
     }
 
@@ -150,7 +148,7 @@ class ReplicaStoresTest {
     }
 
     private Archive openArchive() {
-        return ReplicaStores.openArchive(directory, backgroundFailure::complete);
+        return ReplicaStores.openArchive(directory).archive();
     }
 
     private RocksDbStore openStore() {

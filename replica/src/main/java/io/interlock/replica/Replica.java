@@ -107,6 +107,18 @@ public final class Replica implements LogListener {
         environment.log().setLeaderTimeoutExtended(isWarmingUp);
     }
 
+    /** Delays readiness as a warm-up does, and reports a failed {@code verification} as a fatal error. Thread-safe. */
+    public void trackArchiveVerification(CompletableFuture<Void> verification) {
+        statusTracker.setVerifyingArchive(true);
+        var unused = verification.whenComplete((ignored, error) -> {
+            if (error == null) {
+                statusTracker.setVerifyingArchive(false);
+            } else {
+                environment.fatalErrorHandler().accept("the archive failed its verification", error);
+            }
+        });
+    }
+
     public ReplicaService getService() {
         return service;
     }
@@ -185,6 +197,7 @@ public final class Replica implements LogListener {
     @Override
     public void onFatalError(String message, Throwable cause) {
         endLeadership();
+        clockSynchronizer.changeLeader(null);
         environment.fatalErrorHandler().accept(message, cause);
     }
 

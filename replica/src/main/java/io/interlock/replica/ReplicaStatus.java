@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ready whether the replica has a quorum, votes, and holds the complete archive
  * @param hasQuorum whether its state is provably recent
- * @param detail why it is not ready, "warming up", or empty
+ * @param detail why it is not ready, the start-up task that is still running, or empty
  * @param stateAgeMs an upper bound on the age of its last applied entry, or null if none is known
  * @param verificationMismatchCount the logged decisions that this process checked again with another result
  */

@@ -35,8 +35,9 @@ public final class StatusTracker implements CommitListener {
     private volatile StateSummary stateSummary = new StateSummary(0, 0, 0, null);
     private volatile FieldSummary fieldSummary = new FieldSummary(0, 0, 0, 0, 0);
     private volatile boolean isWarmingUp;
+    private volatile boolean isVerifyingArchive;
 
-    /** After an outage of the cluster no replica is warm, so a load balancer has no better one to choose. */
+    /** After an outage of the cluster all replicas are starting, so a load balancer has no better one to choose. */
     private volatile boolean hasSeenOutage;
 
     private boolean hasFieldChanged;
@@ -145,15 +146,16 @@ public final class StatusTracker implements CommitListener {
         Long ageMs = getAgeMs(state);
         boolean hasQuorum = isRecent(ageMs);
         String unreadiness = explainUnreadiness(replication, hasQuorum);
+        String startUpTask = describeStartUpTask();
         return new ReplicaStatus(
                 replication.replicaId(),
                 replication.role(),
                 replication.leaderId(),
                 replication.term(),
                 replication.incarnation(),
-                unreadiness.isEmpty() && (!isWarmingUp || hasSeenOutage),
+                unreadiness.isEmpty() && (startUpTask.isEmpty() || hasSeenOutage),
                 hasQuorum,
-                unreadiness.isEmpty() && isWarmingUp ? "warming up" : unreadiness,
+                unreadiness.isEmpty() ? startUpTask : unreadiness,
                 ageMs,
                 state.networkVersion(),
                 state.logTimeMs(),
@@ -166,6 +168,17 @@ public final class StatusTracker implements CommitListener {
 
     public void setWarmingUp(boolean isWarmingUp) {
         this.isWarmingUp = isWarmingUp;
+    }
+
+    public void setVerifyingArchive(boolean isVerifyingArchive) {
+        this.isVerifyingArchive = isVerifyingArchive;
+    }
+
+    private String describeStartUpTask() {
+        if (isWarmingUp) {
+            return "warming up";
+        }
+        return isVerifyingArchive ? "verifying the archive" : "";
     }
 
     /** Requests wait for the result of an election, so one that is shorter than the age limit leaves a replica ready. */

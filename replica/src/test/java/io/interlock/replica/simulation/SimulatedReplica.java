@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -141,6 +142,11 @@ public final class SimulatedReplica {
     public void startWarmingUp() {
         start();
         replica.setWarmingUp(true);
+    }
+
+    public void startVerifyingArchive(CompletableFuture<Void> verification) {
+        start();
+        replica.trackArchiveVerification(verification);
     }
 
     public void cutPower() {

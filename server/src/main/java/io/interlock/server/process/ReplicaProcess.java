@@ -27,7 +27,6 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -87,12 +86,14 @@ public final class ReplicaProcess implements AutoCloseable {
     private void startServices(ReplicaConfiguration configuration) {
         ReplicaSettings settings = configuration.createReplicaSettings();
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        ReplicaEnvironment environment = createEnvironment(configuration, registry);
+        ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(configuration.dataDirectory());
+        ReplicaEnvironment environment = createEnvironment(configuration, addResource(opened.archive()), registry);
         new JvmMemoryMetrics().bindTo(registry);
         new DiskSpaceMetrics(configuration.dataDirectory().toFile()).bindTo(registry);
         Replica replica = Replica.start(settings, environment);
         addAsynchronousShutdown(replica::stop);
         replica.setWarmingUp(true);
+        replica.trackArchiveVerification(opened.verification());
         addResource(ApiServer.start(configuration.http(), replica.getService(), registry));
         ProcessWarmUp.startAfterRecovery(replica.getService(), () -> replica.setWarmingUp(false));
         addAsynchronousShutdown(() -> CompletableFuture.completedFuture(environment.log())
@@ -103,14 +104,13 @@ public final class ReplicaProcess implements AutoCloseable {
                 configuration.http().address());
     }
 
-    private ReplicaEnvironment createEnvironment(ReplicaConfiguration configuration, MeterRegistry registry) {
+    private ReplicaEnvironment createEnvironment(
+            ReplicaConfiguration configuration, Archive archive, MeterRegistry registry) {
         ReplicationSettings replicationSettings = configuration.createReplicationSettings();
         Identity identity = new Identity(Identity.Role.REPLICA, configuration.id());
         Network network = NettyNetwork.createWithTls(TlsFiles.locate(configuration.tlsDirectory(), identity));
-        Path dataDirectory = configuration.dataDirectory();
-        Archive archive = addResource(ReplicaStores.openArchive(
-                dataDirectory, failure -> reportFatalError("the archive failed its verification", failure)));
-        History history = addResource(ReplicaStores.openHistory(dataDirectory, configuration.getHistoryRetention()));
+        History history = addResource(
+                ReplicaStores.openHistory(configuration.dataDirectory(), configuration.getHistoryRetention()));
         Executor logExecutor = createExecutor("log-writer", 1);
         Executor snapshotExecutor = createExecutor("log-snapshot", 2);
         Executor encoderExecutor = createExecutor("log-encoder", 1);

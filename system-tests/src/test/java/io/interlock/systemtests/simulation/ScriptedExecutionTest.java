@@ -71,6 +71,21 @@ class ScriptedExecutionTest {
     }
 
     @Test
+    void archiveVerificationDelaysReadiness() {
+        SimulatedReplica follower = group.getFollowers().getFirst();
+        CompletableFuture<Void> verification = new CompletableFuture<>();
+        follower.cutPower();
+        follower.startVerifyingArchive(verification);
+        cluster.runForMs(3_000);
+
+        assertThat(follower.getService().getStatus().detail()).isEqualTo("verifying the archive");
+        assertThat(follower.isReady()).isFalse();
+
+        verification.complete(null);
+        assertThat(follower.isReady()).isTrue();
+    }
+
+    @Test
     void permitExpiresInRealTimeWhileAllReplicasArePaused() {
         String permitId = submitClose("A.SPARE", false).permitId();
         CompletableFuture<Resource> queuedDispatch = group.getLeader()
