@@ -30,14 +30,16 @@ The first version trusted the last key as proof that everything before it was pr
 5,293 of 16,193 decisions. Each start now verifies all checksums and the hash chain, and replaces a damaged archive.
 
 That made recovery slower with every decision. RocksDB reports all other damage to the read that meets it, and this gap always
-ends where the write-ahead logs begin. So a start now waits only for the file sizes and the newest 80 MiB, and a thread verifies
-the rest at a fifth of a core. A scratch program opened an archive of 10 million entries (4.9 GB, in the page cache) alternately:
+ends where the write-ahead logs begin. So a start now waits only for a bounded part, and a thread verifies the rest. A scratch
+program opened an archive in the page cache alternately:
 
-| Verification | Seconds until the archive is open |
-| --- | --- |
-| Everything at start | 26.0, 28.3, 27.4 |
-| The newest entries at start | 0.74, 0.62, 0.76; the rest took 174 in one run |
+| Verified at start | Archive | Seconds until it is open | With everything verified at start |
+| --- | --- | --- | --- |
+| File sizes and the newest 80 MiB of entries | 10 million entries, 4.9 GB | 0.74, 0.62, 0.76 | 26.0, 28.3, 27.4 |
+| **The same and 512 MiB of files** | 4 million entries, 2.0 GB | 0.80, 0.80, 0.97; the rest took 25 in one run | 9.2, 9.8, 10.0 |
 
+In the first design the replica was ready meanwhile. A review showed that a rolling restart would then stop the next replica
+before this one had found its damage, and lose the quorum. It is now ready meanwhile only after an outage.
 `RocksDB.verifyChecksum` cannot be paused and would block a shutdown, so the thread reads one file at a time.
 
 ## Compaction
