@@ -59,6 +59,13 @@ public final class FaultCheckCommand implements Callable<Integer> {
     @Option(names = "--skip-expiry", description = "Hold no permit until it expires, which saves 30 s at the end.")
     boolean skipsExpiry;
 
+    /** Off by default, so that a long run must earth a contended circuit. See journal/test-reliability.md. */
+    @Option(
+            names = "--planned-outages",
+            description =
+                    "Also earth and restore uncontended circuits, so that PROGRESS does not depend on chance in a run of under two minutes.")
+    boolean hasPlannedOutages;
+
     @Option(names = "--stations", description = "The size of the generated grid.")
     int stationCount = 420;
 
@@ -179,6 +186,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 seed,
                 commandRate,
                 !skipsExpiry,
+                hasPlannedOutages,
                 schedule,
                 specification.commandLine().getOut());
     }

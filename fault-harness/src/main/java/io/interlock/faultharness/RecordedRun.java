@@ -27,6 +27,7 @@ record RecordedRun(
         long seed,
         int commandRate,
         boolean testsExpiry,
+        boolean hasPlannedOutages,
         FaultSchedule schedule,
         PrintWriter progress) {
     /** Disconnectors then travel for about a second, so that circuits are earthed and restored many times. */
@@ -75,6 +76,9 @@ record RecordedRun(
         int previousPercent = context.field().getSetting("travelTimePercent");
         context.field().putSetting("travelTimePercent", TRAVEL_TIME_PERCENT);
         try (AdversarialWorkload workload = new AdversarialWorkload(context, commandRate, testsExpiry)) {
+            if (hasPlannedOutages) {
+                workload.startPlannedOutages();
+            }
             progress.println("The workload is running. The record is in " + directory.root());
             schedule.injectFaults(new FaultContext(localCluster, context, workload, new Random(seed)), progress);
         }

@@ -25,6 +25,7 @@ class FaultRunTest {
         Report report = runCheck(
                 "--iec104-percent=50",
                 "--faults=4",
+                "--planned-outages",
                 "--kinds=PAUSE_LEADER,PARTITION_MINORITY,LAG_STATIONS,BAD_DISK_SEQUENCE");
 
         // The recovery time depends on the machine. A cluster that never recovers violates NO_CRASH.

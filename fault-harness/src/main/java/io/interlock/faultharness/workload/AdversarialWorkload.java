@@ -1,9 +1,11 @@
 package io.interlock.faultharness.workload;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,14 @@ public final class AdversarialWorkload implements AutoCloseable {
                 60,
                 () -> context.client()
                         .getStatus(context.pickElement(context.client().listReplicas())));
+    }
+
+    /** Adds two operators who each earth and restore one half of the uncontended circuits. */
+    public void startPlannedOutages() {
+        List<Targets.Circuit> all = context.targets().uncontendedCircuits;
+        Stream.of(all.subList(0, all.size() / 2), all.subList(all.size() / 2, all.size()))
+                .filter(half -> !half.isEmpty())
+                .forEach(half -> repeatScenario(200, 1, new OutageScenario(context, half)::runStep));
     }
 
     /** Multiplies the rate of random commands. */

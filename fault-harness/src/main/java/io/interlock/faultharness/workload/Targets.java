@@ -32,6 +32,7 @@ public final class Targets {
 
     final List<Circuit> ties;
     final List<Circuit> circuits;
+    final List<Circuit> uncontendedCircuits;
     final List<Grid.Point> switches;
     final List<Grid.Point> loadBreakingSwitches;
     /** Mostly the second busbar disconnector of a bay, which may close while the bus coupler is closed. */
@@ -54,6 +55,8 @@ public final class Targets {
                                 candidates, circuit -> circuit.line().nodes().size() == 2)
                                 .stream())
                 .toList();
+        candidates.removeAll(circuits);
+        uncontendedCircuits = List.copyOf(candidates);
         switches = grid.listPoints().stream()
                 .filter(point -> point.kind() != Grid.Kind.SENSOR)
                 .toList();

@@ -2,6 +2,7 @@ package io.interlock.systemtests.harness;
 
 import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.interlock.client.ClientSettings;
 import io.interlock.client.ClusterFile;
@@ -13,6 +14,7 @@ import io.interlock.deployment.ChildProcess;
 import io.interlock.deployment.LocalCluster;
 import io.interlock.deployment.LocalClusterOptions;
 import io.interlock.protocol.codec.ModelFiles;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +122,11 @@ public final class TestCluster implements AutoCloseable {
         Cli.Result result = Cli.runProcess(new ProcessBuilder(
                 "sh", "-c", "kill -" + signal + " " + getProcess(processName).getPid()));
         assertThat(result.exitCode()).as(result.output()).isZero();
+        File statusFile = new File("/proc/" + getProcess(processName).getPid() + "/status");
+        if (signal.equals("STOP") && statusFile.exists()) {
+            // The other threads keep running until the one that received the signal is scheduled.
+            waitUntil(() -> contentOf(statusFile), status -> status.contains("(stopped)"));
+        }
     }
 
     /** Sends a PUT request to the simulator's control API. Single quotes in {@code body} stand for double quotes. */
