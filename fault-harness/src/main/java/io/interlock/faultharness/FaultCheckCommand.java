@@ -66,6 +66,13 @@ public final class FaultCheckCommand implements Callable<Integer> {
                     "Also earth and restore uncontended circuits, so that PROGRESS does not depend on chance in a run of under two minutes.")
     boolean hasPlannedOutages;
 
+    /** Off by default, because the probes' permits displace some races. See journal/test-reliability.md. */
+    @Option(
+            names = "--permit-probes",
+            description =
+                    "Also request and cancel conflicting permits, and permits at contended stations, so that a run of a few faults has enough cases of conflicts and stale readings.")
+    boolean hasPermitProbes;
+
     @Option(names = "--stations", description = "The size of the generated grid.")
     int stationCount = 420;
 
@@ -187,6 +194,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 commandRate,
                 !skipsExpiry,
                 hasPlannedOutages,
+                hasPermitProbes,
                 schedule,
                 specification.commandLine().getOut());
     }

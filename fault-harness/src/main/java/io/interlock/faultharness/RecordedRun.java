@@ -28,6 +28,7 @@ record RecordedRun(
         int commandRate,
         boolean testsExpiry,
         boolean hasPlannedOutages,
+        boolean hasPermitProbes,
         FaultSchedule schedule,
         PrintWriter progress) {
     /** Disconnectors then travel for about a second, so that circuits are earthed and restored many times. */
@@ -78,6 +79,9 @@ record RecordedRun(
         try (AdversarialWorkload workload = new AdversarialWorkload(context, commandRate, testsExpiry)) {
             if (hasPlannedOutages) {
                 workload.startPlannedOutages();
+            }
+            if (hasPermitProbes) {
+                workload.startPermitProbes();
             }
             progress.println("The workload is running. The record is in " + directory.root());
             schedule.injectFaults(new FaultContext(localCluster, context, workload, new Random(seed)), progress);

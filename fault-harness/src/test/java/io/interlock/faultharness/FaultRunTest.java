@@ -40,8 +40,12 @@ class FaultRunTest {
         Path patchDirectory = directory.resolve("patch");
         bug.compilePatch(patchDirectory);
 
-        Report report =
-                runCheck("--iec104-percent=0", "--faults=2", "--kinds=" + bug.trigger, "--patch=" + patchDirectory);
+        Report report = runCheck(
+                "--iec104-percent=0",
+                "--faults=2",
+                "--permit-probes",
+                "--kinds=" + bug.trigger,
+                "--patch=" + patchDirectory);
 
         assertThat(report.getViolatedPromises()).as(report.formatText()).contains(bug.brokenPromise);
     }

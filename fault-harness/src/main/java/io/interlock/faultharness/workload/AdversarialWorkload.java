@@ -1,5 +1,6 @@
 package io.interlock.faultharness.workload;
 
+import io.interlock.faultharness.grid.Grid;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -62,6 +63,20 @@ public final class AdversarialWorkload implements AutoCloseable {
         Stream.of(all.subList(0, all.size() / 2), all.subList(all.size() / 2, all.size()))
                 .filter(half -> !half.isEmpty())
                 .forEach(half -> repeatScenario(200, 1, new OutageScenario(context, half)::runStep));
+    }
+
+    /** Adds requests that move nothing: for pairs that conflict, and for a disconnector of each contended station. */
+    public void startPermitProbes() {
+        Targets targets = context.targets();
+        repeatScenario(200, 3, permits::requestBusTransferAfterCouplerOpening);
+        for (String station : targets.getContendedStations()) {
+            List<Grid.Point> devices = targets.openDisconnectors.stream()
+                    .filter(device -> device.station().equals(station))
+                    .toList();
+            if (!devices.isEmpty()) {
+                repeatScenario(400, 1, () -> permits.holdAndCancelPermits(List.of(context.pickElement(devices))));
+            }
+        }
     }
 
     /** Multiplies the rate of random commands. */

@@ -8,6 +8,7 @@ import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.Timing;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Attempts to use a permit twice, late, after its cancellation or after a change, and to reuse a request id. */
 record PermitScenarios(WorkloadContext context) {
@@ -64,6 +65,37 @@ record PermitScenarios(WorkloadContext context) {
         Optional<HeldPermit> permit = obtainPermit();
         permit.ifPresent(held -> held.holder().cancelPermit(held.id()));
         return permit.isPresent();
+    }
+
+    /** Requests a permit for each of {@code devices} while it holds the earlier ones, and then cancels them all. */
+    void holdAndCancelPermits(List<Grid.Point> devices) {
+        Operator operator = context.pickOperator();
+        List<String> permitIds = devices.stream()
+                .flatMap(device ->
+                        operator.requestPermit(device, !context.field().isClosed(device.id())).stream())
+                .toList();
+        permitIds.forEach(operator::cancelPermit);
+    }
+
+    /** A bay's second busbar disconnector may close only while the bus coupler is certainly closed. */
+    void requestBusTransferAfterCouplerOpening() {
+        Grid.Point disconnector = context.pickElement(context.targets().openDisconnectors);
+        Set<Integer> firstSide = findNodesBehindClosedDisconnectors(disconnector.node1());
+        Set<Integer> secondSide = findNodesBehindClosedDisconnectors(disconnector.node2());
+        context.grid().findAttachedPoints(firstSide).stream()
+                .filter(Grid.Point::isLoadBreaking)
+                .filter(context.grid().findAttachedPoints(secondSide)::contains)
+                .findFirst()
+                .ifPresent(coupler -> holdAndCancelPermits(List.of(coupler, disconnector)));
+    }
+
+    private Set<Integer> findNodesBehindClosedDisconnectors(int node) {
+        return context.grid()
+                .findReachableNodes(
+                        node,
+                        edge -> edge.kind() == Grid.Kind.DISCONNECTOR
+                                && edge.device() != null
+                                && edge.device().isNormallyClosed());
     }
 
     void dispatchAfterExpiry() {

@@ -11,6 +11,7 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
 import io.interlock.core.schedule.ScheduleStep;
@@ -21,6 +22,9 @@ import java.util.UUID;
 
 /** Requests plans for lines, and runs them in the field. */
 final class Plans {
+    private static int stepCount;
+    private static int retryCount;
+
     private Plans() {}
 
     static Plan createPlan(Session session, PlanRequest.Goal goal, String line) {
@@ -35,7 +39,19 @@ final class Plans {
 
     static void runPlan(Session session, Plan plan) {
         assertThat(plan.steps()).as("%s", plan).isNotEmpty();
-        plan.steps().forEach(step -> waitUntil(() -> attemptStep(session, step), Optional::isEmpty));
+        for (ScheduleStep step : plan.steps()) {
+            stepCount++;
+            for (Optional<Resource> failure = attemptStep(session, step);
+                    failure.isPresent();
+                    failure = attemptStep(session, step)) {
+                assertThat(++retryCount)
+                        .as("retries in %d steps, the last after %s", stepCount, failure.get())
+                        .isLessThanOrEqualTo(3 + stepCount / 100);
+                waitUntil(
+                        () -> session.listLinks().join(),
+                        links -> links.stream().allMatch(link -> link.status() == StationLink.Status.FRESH));
+            }
+        }
     }
 
     /**

@@ -206,6 +206,21 @@ class ScriptedExecutionTest {
     }
 
     @Test
+    void earthingCompletesThroughFailoversWhileAnotherOperatorTriesToEnergize() {
+        assertThat(submitToLeader(createClose("bob", "B.Q9", false)).outcome()).isEqualTo(Outcome.PERMITTED);
+        assertRefused(submitClose("A.Q8", true), ReasonCode.EARTH_NOT_ISOLATED);
+        cluster.runForMs(30_010);
+
+        String permitId = submitClose("A.Q8", false).permitId();
+        killLeaderAndAssertEnergizingIsRefused();
+        assertThat(dispatchPermit(permitId).outcome()).isEqualTo(Outcome.DISPATCHED);
+        killLeaderAndAssertEnergizingIsRefused();
+
+        assertThat(getPermitState(permitId)).isEqualTo(PermitState.COMPLETED);
+        assertThat(cluster.field.getDeviceState("A.Q8").closed()).isTrue();
+    }
+
+    @Test
     void successorDeliversTheDispatchThatTheDeadLeaderOnlyCommitted() {
         SimulatedReplica follower = group.getFollowers().getFirst();
         group.runOnCommit(ScriptedExecutionTest::isAnswer, SimulatedReplica::cutPower);
@@ -368,9 +383,25 @@ class ScriptedExecutionTest {
         group.getReplicas().forEach(SimulatedReplica::start);
     }
 
+    private void killLeaderAndAssertEnergizingIsRefused() {
+        group.getLeader().getProcess().kill();
+        for (int attempt = 0; attempt < 40; attempt++) {
+            cluster.runForMs(500);
+            for (String station : SimulatedCluster.STATIONS) {
+                assertThat(submitToLeader(createClose("bob", station + ".Q9", true))
+                                .outcome())
+                        .isEqualTo(Outcome.REFUSED);
+            }
+        }
+    }
+
     private Submission createClose(String device, boolean dispatch) {
+        return createClose("alice", device, dispatch);
+    }
+
+    private Submission createClose(String user, String device, boolean dispatch) {
         return new Submission(
-                "alice", new Request.Command("request-" + requestCount++, device, CLOSE, false, null, dispatch));
+                user, new Request.Command("request-" + requestCount++, device, CLOSE, false, null, dispatch));
     }
 
     private Decision submitClose(String device, boolean dispatch) {
