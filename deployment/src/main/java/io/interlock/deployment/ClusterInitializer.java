@@ -168,8 +168,12 @@ public final class ClusterInitializer {
         return new TreeMap<>(deployment.replicas().stream().collect(Collectors.toMap(Host::id, addressGetter)));
     }
 
+    static boolean isLargeModel(ModelDefinition model) {
+        return model.switches().size() > LARGE_MODEL_SWITCH_COUNT;
+    }
+
     private @Nullable Integer selectLeaderTimeoutMs() {
-        if (deployment.leaderTimeoutMs() == null && model.switches().size() > LARGE_MODEL_SWITCH_COUNT) {
+        if (deployment.leaderTimeoutMs() == null && isLargeModel(model)) {
             return LARGE_MODEL_LEADER_TIMEOUT_MS;
         }
         return deployment.leaderTimeoutMs();

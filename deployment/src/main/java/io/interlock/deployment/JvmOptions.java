@@ -39,7 +39,7 @@ final class JvmOptions {
 
     /**
      * G1 touches new pages within a pause of up to 700 ms, so the heap is not resized after marking, which starts at a
-     * fixed occupancy. It can still grow if it fills up.
+     * fixed occupancy. It can still grow if it fills up or collects often, but only by the regions that it needs.
      */
     private static final String FIXED_HEAP_OPTIONS = """
             -XX:+AlwaysPreTouch
@@ -47,6 +47,8 @@ final class JvmOptions {
             -XX:MaxHeapFreeRatio=100
             -XX:-G1UseAdaptiveIHOP
             -XX:InitiatingHeapOccupancyPercent=55
+            -XX:+UnlockExperimentalVMOptions
+            -XX:G1ExpandByPercentOfAvailable=0
             """;
 
     /** Returns the optimizing compiler's temporary memory to the operating system. */
@@ -57,6 +59,10 @@ final class JvmOptions {
     private static final int MAX_COMPILER_THREADS = 12;
 
     private static final int MAX_YOUNG_GENERATION_MB = 256;
+
+    /** A model survives while it is compiled, so a pause copies most of a young generation that the model can fill. */
+    private static final int LARGE_MODEL_YOUNG_GENERATION_MB = 64;
+
     private static final int MAX_SMALL_PROCESS_STATIONS = 10;
 
     private JvmOptions() {}
@@ -68,13 +74,14 @@ final class JvmOptions {
 
     static void writeForReplica(Path configurationFile, Deployment deployment, ModelDefinition model) {
         int heapMb = computeTargetHeapMb(model);
+        int youngGenerationMb = ClusterInitializer.isLargeModel(model) ? LARGE_MODEL_YOUNG_GENERATION_MB : heapMb / 3;
         writeOptions(
                 configurationFile,
                 COLLECTOR_OPTIONS
                         + EARLY_COMPILATION_OPTIONS
                         + selectCompilerOptions(deployment)
                         + TRIM_OPTION
-                        + formatHeapOptions(heapMb / 3, heapMb)
+                        + formatHeapOptions(youngGenerationMb, heapMb)
                         + FIXED_HEAP_OPTIONS
                         + "-Xms%dm\n".formatted(heapMb));
     }
