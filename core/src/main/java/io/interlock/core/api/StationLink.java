@@ -22,4 +22,8 @@ public record StationLink(
         UNREACHABLE,
         NEVER_REPORTED
     }
+
+    public static int countFresh(List<StationLink> links) {
+        return (int) links.stream().filter(link -> link.status() == Status.FRESH).count();
+    }
 }

@@ -112,9 +112,7 @@ public final class StatusTracker implements CommitListener {
             int previousFreshCount = fieldSummary.freshStationCount();
             fieldSummary = new FieldSummary(
                     links.size(),
-                    (int) links.stream()
-                            .filter(link -> link.status() == StationLink.Status.FRESH)
-                            .count(),
+                    StationLink.countFresh(links),
                     links.stream().filter(link -> link.gateways().size() > 1).count(),
                     links.stream()
                             .mapToLong(link -> Objects.requireNonNullElse(link.ageMs(), 0L))

@@ -1,5 +1,6 @@
 package io.interlock.replica.sequencer;
 
+import io.interlock.core.api.StationLink;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.Decision;
@@ -42,7 +43,8 @@ public final class Sequencer {
     /** After a jump of log time every reading has expired, and the stations report again within this period. */
     private static final long RECOVERY_PERIOD_NS = MILLISECONDS.toNanos(2_000);
 
-    private static final long RECOVERY_SUSPENSION_NS = MILLISECONDS.toNanos(750);
+    private static final long MAX_RECOVERY_SUSPENSION_NS = MILLISECONDS.toNanos(750);
+    private static final double RECOVERED_STATION_SHARE = 0.9;
 
     /** Behind a backlog, a request that has waited this long would be answered late, and would make later ones late. */
     private static final long MAX_QUEUE_DELAY_MS = 200;
@@ -168,22 +170,36 @@ public final class Sequencer {
         }
         pipeline.appendOpenBatch();
         long durationNs = context.getLoop().getMonotonicTimeNs() - startNs;
-        if (durationNs > SLOW_PASS_NS && clock.hasJumped() && startNs - termStartNs < RECOVERY_PERIOD_NS) {
-            suspendRequests(RECOVERY_SUSPENSION_NS);
-        } else if (durationNs > SLOW_PASS_NS && canDecideRequest()) {
-            suspendRequests(Math.min(durationNs / 2, MAX_SUSPENSION_NS));
+        if (durationNs > SLOW_PASS_NS && (canDecideRequest() || isAwaitingStations())) {
+            suspendRequests(Math.min(durationNs / 2, MAX_SUSPENSION_NS), MAX_RECOVERY_SUSPENSION_NS);
         } else if (canDecideRequest()) {
             schedulePass();
         }
     }
 
-    /** Lets telemetry catch up. Checks are slowest on a stale grid, which back-to-back checks would keep stale. */
-    private void suspendRequests(long durationNs) {
+    /**
+     * Lets telemetry catch up for {@code durationNs}, or up to {@code maxDurationNs} while stations return after an
+     * outage. Checks are slowest on a stale grid, which back-to-back checks would keep stale.
+     */
+    private void suspendRequests(long durationNs, long maxDurationNs) {
         areRequestsSuspended = true;
         context.getLoop().schedule(durationNs, () -> {
-            areRequestsSuspended = false;
-            schedulePass();
+            long remainingNs = maxDurationNs - durationNs;
+            if (remainingNs > 0 && isAwaitingStations()) {
+                suspendRequests(Math.min(durationNs, remainingNs), remainingNs);
+            } else {
+                areRequestsSuspended = false;
+                schedulePass();
+            }
         });
+    }
+
+    private boolean isAwaitingStations() {
+        if (!clock.hasJumped() || context.getLoop().getMonotonicTimeNs() - termStartNs >= RECOVERY_PERIOD_NS) {
+            return false;
+        }
+        List<StationLink> links = speculative.getState().getStationLinks();
+        return StationLink.countFresh(links) < RECOVERED_STATION_SHARE * links.size();
     }
 
     private boolean canDecideRequest() {

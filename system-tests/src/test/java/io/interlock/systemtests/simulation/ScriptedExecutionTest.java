@@ -1,5 +1,6 @@
 package io.interlock.systemtests.simulation;
 
+import java.time.Duration;
 import static io.interlock.core.model.Action.CLOSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,6 +69,20 @@ class ScriptedExecutionTest {
         cluster.runForMs(3_000);
 
         assertThat(group.areAllReady()).isTrue();
+    }
+
+    @Test
+    void slowCheckSoonAfterAnOutageDoesNotDelayRequestsOnceStationsAreFresh() {
+        restartAllReplicas();
+        cluster.waitUntilHealthy();
+        group.getLeader().setDecisionDurationMs(30);
+        submitClose("A.SPARE", false);
+        group.getLeader().setDecisionDurationMs(0);
+
+        long startNs = cluster.world.getTimeNs();
+        submitClose("A.PROBE", false);
+
+        assertThat(Duration.ofNanos(cluster.world.getTimeNs() - startNs)).isLessThan(Duration.ofMillis(250));
     }
 
     @Test
