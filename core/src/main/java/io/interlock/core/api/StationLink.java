@@ -24,6 +24,7 @@ public record StationLink(
     }
 
     public static int countFresh(List<StationLink> links) {
-        return (int) links.stream().filter(link -> link.status() == Status.FRESH).count();
+        return (int)
+                links.stream().filter(link -> link.status() == Status.FRESH).count();
     }
 }

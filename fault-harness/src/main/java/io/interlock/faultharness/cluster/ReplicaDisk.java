@@ -20,6 +20,9 @@ public record ReplicaDisk(Path dataDirectory) {
 
     /** Copies the data for {@link #restoreCopy}. The copy of a paused replica is what a crash would have left. */
     public void saveCopy() {
+        if (Files.exists(getCopyDirectory())) {
+            FileAccess.deleteRecursively(getCopyDirectory());
+        }
 
         try {
             for (Path path : listPaths(dataDirectory)) {

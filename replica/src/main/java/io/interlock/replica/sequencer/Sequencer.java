@@ -1,6 +1,5 @@
 package io.interlock.replica.sequencer;
 
-import io.interlock.core.api.StationLink;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.Decision;
@@ -8,6 +7,7 @@ import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Resource;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
 import io.interlock.core.state.Decider;
 import io.interlock.core.state.InterlockState;

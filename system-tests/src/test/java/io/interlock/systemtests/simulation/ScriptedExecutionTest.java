@@ -1,6 +1,5 @@
 package io.interlock.systemtests.simulation;
 
-import java.time.Duration;
 import static io.interlock.core.model.Action.CLOSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +26,7 @@ import io.interlock.replication.ReplicatedLogs;
 import io.interlock.simulator.recording.FieldEvent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
