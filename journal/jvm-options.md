@@ -56,6 +56,12 @@ An hour at tenfold load had two elections, from remark pauses of 416 and 686 ms.
 expanded it, and touched 500 MB of new pages within the pause. With the free ratios at 0 and 100 and marking from 55%, 15 minutes had
 no election and no pause over 39 ms.
 
+A full hour then showed [one more growth](separate-machines.md#tenfold-for-more-than-ten-minutes), of 460 MB in a pause of 492 ms. That is
+about the fifth of the reserve that `G1ExpandByPercentOfAvailable` adds when pauses are frequent. With it at 0, the one growth in two
+runs with a model update was 4 MB. We rejected `-Xmx` equal to `-Xms`: a committed proposal that does not fit would stop every replica,
+and the upload limit depends on `-Xmx`. Capacity at 420 stations did not change: 10,100 decisions/s at p99 23, 17 and 24 ms, against 32, 22
+and 14 ms for 9761c4e.
+
 ## A model update at 4,200 stations
 
 A proposal and its activation at 150,000 updates/s, with the whole cluster on 8 cores of a busy machine and a leader timeout of
@@ -66,9 +72,20 @@ A proposal and its activation at 150,000 updates/s, with the whole cluster on 8 
 | **256 MB** | 110-340, on every replica | 3 |
 | 48 MB | up to 102; four of 420-910 in which G1 expanded the heap, to 3.6 GB | 1 |
 
-The compiled model survives, so a pause copies up to 170 MB. The snapshot and the activation caused no election. We kept 256 MB:
-the smaller size needs a heap that cannot expand, and its cost at tenfold load was not measured. **Open:** a proposal at this size
-can still cause elections.
+The compiled model survives, so a pause copies up to 170 MB. The snapshot and the activation caused no election.
+
+With a heap that grows in small steps, we repeated the update on separate machines, under the full tenfold load. One run of 100 s
+gave the five replicas different sizes:
+
+| Young generation | Longest pause during the update, ms | Mean of the last 40 pauses, ms |
+| --- | --- | --- |
+| 256 MB | 67, 73 | 14, 8.3 |
+| 128 MB | 46 | 9.5 |
+| **64 MB** | under 45 on both | 4.6, 4.6 |
+
+Its leader had 256 MB, and requests had p50 11, p99 58 and at most 252 ms. With 64 MB on all, and another leader, they had 7.0, 44 and
+250 ms, and the longest pause was 38 ms. Neither run had an election. The longest gap, 155 and 187 ms, is therefore
+[not a collector pause](tenfold-tail.md#a-model-update-under-that-load).
 
 ## Elections at start
 

@@ -54,3 +54,17 @@ with more other work.
 The price of the suspension: it can repeat three times in those 2 s, and it delays openings too. Exempting them would undo it,
 because every other command on an unknown device is refused without a search. Opening the HTTP port later would also have passed
 the check, but only by moving its clock.
+
+## A second failed check
+
+The suspension depended only on the age of the term. In the check of 9000507 it ran three times, twice with 414 or more of 420
+stations fresh, and the first permit took 5.8 s. It now ends once 90% of the stations are fresh. The scripted test of that case
+answers within 250 ms instead of 750 ms. The usual recovery has one suspension, and did not change:
+
+| `--faults 5 --kinds KILL_CLUSTER`, alternately | Median / longest recovery, s |
+| --- | --- |
+| Before | **7.8 / 10.6** (a); 3.4 / 3.7; 3.5 / 4.1 |
+| After | 3.8 / **5.1** (a); 3.6 / 3.7; 3.6 / 3.7 |
+
+(a) These two runs failed. Their virtual processors waited 1,336 and 33 s for the host, against under 2 s in the others. Seven cold
+JVMs on one machine meet the 5 s only with free cores.
