@@ -186,6 +186,11 @@ public final class InterlockState {
         return isInUse ? findStationEpoch(station) : null;
     }
 
+    /** Returns the gateways that have a link to {@code station}, which must be in the model. */
+    public List<String> listLinkedGateways(String station) {
+        return getStationLink(getModel().getStations().requireIndex(station)).gateways();
+    }
+
     public List<Permit> getOutstandingPermits() {
         return getTables().permits().getPermits().stream()
                 .map(TrackedPermit::getPermit)

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Feeds {@link LogTimeBounds}: probes the leader on a follower, and answers the probes on the leader. */
 public final class ClockSynchronizer {
-    /** Exceeds a round trip between sites. After an outage of all replicas, no peer answers. */
+    /** Exceeds a round trip between sites. */
     private static final long BOUND_TIMEOUT_NS = MILLISECONDS.toNanos(100);
 
     private final EventLoop loop;
@@ -47,11 +47,12 @@ public final class ClockSynchronizer {
 
     /**
      * Runs {@code callback} once this replica has a bound of {@code term}, its own or that of a peer, or after a
-     * timeout. A change of leader cancels it.
+     * timeout. A change of leader cancels it. A process that never had a bound leads only after an outage, and does
+     * not wait.
      */
     public void fetchBound(long term, List<String> peerIds, Runnable callback) {
         long nowNs = loop.getMonotonicTimeNs();
-        if (bounds.getUpperBoundMs(term, nowNs).isPresent()) {
+        if (bounds.getUpperBoundMs(term, nowNs).isPresent() || bounds.getLatestTerm() == 0) {
             callback.run();
         } else {
             pendingFetch = new PendingFetch(term, callback, loop.schedule(BOUND_TIMEOUT_NS, this::finishFetch));

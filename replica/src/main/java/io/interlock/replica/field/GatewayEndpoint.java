@@ -77,7 +77,9 @@ public final class GatewayEndpoint implements CommitListener {
         leadership = createLeadership(
                 sequencer,
                 new StreamSelector(
-                        station -> sequencer.getSpeculativeState().findEpochInUse(station), this::requestSnapshot));
+                        station -> sequencer.getSpeculativeState().findEpochInUse(station),
+                        station -> sequencer.getSpeculativeState().listLinkedGateways(station),
+                        this::requestSnapshot));
         initializeSessions(sessionByGateway.values());
     }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -25,11 +26,15 @@ final class StreamSelector {
     private static final long MAX_LAG_MS = 700;
 
     private final Function<String, @Nullable Long> appliedEpochLookup;
+    private final Function<String, List<String>> loggedGatewaysLookup;
     private final BiConsumer<String, String> snapshotRequester;
     private final Map<String, Selection> selectionByStation = new LinkedHashMap<>();
 
     private static final class Selection {
         final NavigableSet<String> linkedGateways = new TreeSet<>();
+
+        /** The gateways that reported another epoch than the applied one, before any was selected. */
+        final Set<String> gatewaysWithNewEpoch = new TreeSet<>();
 
         @Nullable
         String gateway;
@@ -47,10 +52,15 @@ final class StreamSelector {
      * Creates a selector that has not chosen any gateway.
      *
      * @param appliedEpochLookup returns the epoch of a station that is worth waiting for, or null if any will do
+     * @param loggedGatewaysLookup returns the gateways that the log shows as linked to a station
      * @param snapshotRequester takes a gateway id and a station id
      */
-    StreamSelector(Function<String, @Nullable Long> appliedEpochLookup, BiConsumer<String, String> snapshotRequester) {
+    StreamSelector(
+            Function<String, @Nullable Long> appliedEpochLookup,
+            Function<String, List<String>> loggedGatewaysLookup,
+            BiConsumer<String, String> snapshotRequester) {
         this.appliedEpochLookup = appliedEpochLookup;
+        this.loggedGatewaysLookup = loggedGatewaysLookup;
         this.snapshotRequester = snapshotRequester;
     }
 
@@ -96,6 +106,14 @@ final class StreamSelector {
             Long appliedEpoch = appliedEpochLookup.apply(report.station());
             if (appliedEpoch == null || appliedEpoch == report.epoch()) {
                 selection.gateway = gateway;
+            } else {
+                // The applied stream has ended if no gateway remains that could continue it. One report is no proof,
+                // because the log lacks the links of a gateway that the previous leader could not reach.
+                selection.gatewaysWithNewEpoch.add(gateway);
+                if (selection.gatewaysWithNewEpoch.size() > 1
+                        && selection.gatewaysWithNewEpoch.containsAll(loggedGatewaysLookup.apply(report.station()))) {
+                    selection.gateway = gateway;
+                }
             }
         }
         StationReport.Watermark watermark = report.watermark();

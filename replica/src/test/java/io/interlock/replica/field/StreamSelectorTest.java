@@ -13,8 +13,9 @@ import org.junit.jupiter.api.Test;
 /** Station A is linked to g1 and g2, and the previous leader followed g2. */
 class StreamSelectorTest {
     private final List<String> askedGateways = new ArrayList<>();
-    private final StreamSelector selector =
-            new StreamSelector(station -> getEpoch("g2"), (gateway, station) -> askedGateways.add(gateway));
+    private long appliedEpoch = getEpoch("g2");
+    private final StreamSelector selector = new StreamSelector(
+            station -> appliedEpoch, station -> List.of("g1", "g2"), (gateway, station) -> askedGateways.add(gateway));
 
     @BeforeEach
     void linkBothGateways() {
@@ -46,6 +47,15 @@ class StreamSelectorTest {
         assertThat(isAccepted("g1", 500)).isFalse();
         assertThat(isAccepted("g1", 1000)).isTrue();
         assertThat(isAccepted("g2", 1200)).isFalse();
+    }
+
+    @Test
+    void stopsWaitingForTheAppliedStreamOnceEveryGatewayReportsAnother() {
+        appliedEpoch = getEpoch("g2 before its restart");
+
+        assertThat(isAccepted("g1", 0)).isFalse();
+        assertThat(isAccepted("g2", 1)).isTrue();
+        assertThat(isAccepted("g1", 2)).isFalse();
     }
 
     @Test
