@@ -172,6 +172,11 @@ public final class Replica implements LogListener {
     }
 
     @Override
+    public boolean isSnapshotRequested() {
+        return context.committed().isSnapshotRequested();
+    }
+
+    @Override
     public CompletableFuture<byte[]> takeSnapshot(long index) {
         return context.committed().takeSnapshot();
     }

@@ -32,6 +32,7 @@ import io.interlock.replica.simulation.SimulatedReplicaGroup;
 import io.interlock.replication.ReplicatedLogs;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.transport.simulation.SimulatedWorld;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -214,6 +215,28 @@ class ReplicaServiceTest {
                 group.awaitResult(submitRequest(follower, "alice", new Request.ProposeModel(null, model, "new bay")));
         group.awaitResult(submitRequest(leader, "bob", new Request.ApproveChange(null, change.id(), null)));
 
+        assertThat(group.awaitResult(follower.getService()
+                        .queryStateCopy(Consistency.LINEARIZABLE, InterlockState::getEncodedModel)))
+                .isEqualTo(model);
+    }
+
+    @Test
+    void restartDoesNotReplayAModelUpdate() {
+        EncodedModel model = ModelCodec.encodeModel(new TestNetworkBuilder()
+                .addBreaker("Q1", "bus", "bay", Position.OPEN)
+                .buildDefinition());
+        AdminChange change = (AdminChange)
+                group.awaitResult(submitRequest(leader, "alice", new Request.ProposeModel(null, model, "new bay")));
+        group.awaitResult(submitRequest(leader, "bob", new Request.ApproveChange(null, change.id(), null)));
+        world.runFor(MILLISECONDS.toNanos(2_000));
+        List<SimulatedReplica> replayingReplicas = new ArrayList<>();
+        group.runOnCommit(entry -> entry.content() instanceof EntryContent.Answer, replayingReplicas::add);
+
+        follower.cutPower();
+        follower.start();
+        group.waitUntil("a restarted replica", follower::isReady);
+
+        assertThat(replayingReplicas).isEmpty();
         assertThat(group.awaitResult(follower.getService()
                         .queryStateCopy(Consistency.LINEARIZABLE, InterlockState::getEncodedModel)))
                 .isEqualTo(model);

@@ -17,6 +17,11 @@ public interface LogListener {
     /** Reports that this replica leads {@code term} and has delivered its whole log, so that it may append. */
     void onLeaderReady(long term);
 
+    /** Returns whether the entries since the last snapshot are slow to replay, so that one is due early. */
+    default boolean isSnapshotRequested() {
+        return false;
+    }
+
     /**
      * Captures the state after all entries delivered so far, and serializes it in the background. The log is compacted
      * up to {@code index} only after the future completes, on any thread. At most one snapshot is in progress.

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state after all committed entries, with the archive that belongs to it. Used on the state thread. */
 public final class CommittedState {
+    /** Keeps the copy of the state out of the backlog that an activation causes. */
+    private static final long MODEL_SNAPSHOT_DELAY_MS = 1_000;
+
     private final ReplicaEnvironment environment;
     private final ModelCache models = new ModelCache(ModelCodec::decodeModel);
     private final ArchiveWriter archiveWriter;
@@ -34,6 +37,7 @@ public final class CommittedState {
 
     private InterlockState state = new InterlockState(models);
     private long archivedVersion;
+    private long snapshotDueLogTimeMs = Long.MAX_VALUE;
     private List<RestorePoint> restores = new ArrayList<>();
     private volatile UserDirectory publishedUsers = state.getUserDirectory();
     private volatile @Nullable GridModel publishedModel;
@@ -103,6 +107,9 @@ public final class CommittedState {
         }
         archiveWriter.enqueueEntry(History.Item.ofEntry(version, encoded.bytes()), archiveEntry);
         unwrittenRecords.removeRecords(archiveWriter.getWrittenVersion());
+        if (effects.modelChanged()) {
+            snapshotDueLogTimeMs = state.getLogTimeMs() + MODEL_SNAPSHOT_DELAY_MS;
+        }
         if (effects.proposedModel() != null) {
             environment.backgroundExecutor().execute(state.createModelPreparation());
         }
@@ -110,8 +117,14 @@ public final class CommittedState {
         listeners.forEach(listener -> listener.onCommit(version, effects));
     }
 
+    /** Returns true after a model update, because a restart would compile every model since the last snapshot. */
+    public boolean isSnapshotRequested() {
+        return state.getLogTimeMs() >= snapshotDueLogTimeMs;
+    }
+
     /** Encodes the state in the background, and makes the archive durable so that the log may be compacted. */
     public CompletableFuture<byte[]> takeSnapshot() {
+        snapshotDueLogTimeMs = Long.MAX_VALUE;
         InterlockState copy = state.copy();
         long copyArchivedVersion = archivedVersion;
         List<RestorePoint> copyRestores = List.copyOf(restores);

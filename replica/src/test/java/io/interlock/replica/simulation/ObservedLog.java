@@ -102,6 +102,11 @@ final class ObservedLog implements ReplicatedLog, LogListener {
     }
 
     @Override
+    public boolean isSnapshotRequested() {
+        return listener.isSnapshotRequested();
+    }
+
+    @Override
     public CompletableFuture<byte[]> takeSnapshot(long index) {
         return listener.takeSnapshot(index);
     }

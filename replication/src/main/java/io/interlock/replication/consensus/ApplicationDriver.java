@@ -29,7 +29,7 @@ final class ApplicationDriver {
      * A restart replays the entries after the last snapshot, at about 25 MB/s. Snapshots are therefore taken more often
      * than compaction needs them, as long as they stay small against the entries between them.
      */
-    private static final long MIN_SNAPSHOT_INTERVAL_BYTES = 6 << 20;
+    private static final long MIN_SNAPSHOT_INTERVAL_BYTES = 12 << 20;
 
     private static final long ENTRY_BYTES_PER_SNAPSHOT_BYTE = 8;
 
@@ -169,6 +169,7 @@ final class ApplicationDriver {
         setApplied(entry.index(), entry.term(), committed.cluster());
         bytesSinceSnapshot += entry.estimateBytes();
         isSnapshotDue |= committed.isSnapshotDue()
+                || listener.isSnapshotRequested()
                 || bytesSinceSnapshot
                         >= Math.max(MIN_SNAPSHOT_INTERVAL_BYTES, ENTRY_BYTES_PER_SNAPSHOT_BYTE * snapshotSizeBytes);
         takeSnapshotIfDue();
