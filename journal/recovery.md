@@ -68,3 +68,13 @@ answers within 250 ms instead of 750 ms. The usual recovery has one suspension, 
 
 (a) These two runs failed. Their virtual processors waited 1,336 and 33 s for the host, against under 2 s in the others. Seven cold
 JVMs on one machine meet the 5 s only with free cores.
+
+## A third failed check
+
+On bf7d8ae, all stations were fresh only after 5.09 s in one of four cluster kills. The gains of these changes were not measured separately.
+
+| Cause | Change |
+| --- | --- |
+| The replay took 2.3 s instead of 0.8 s. It included two model updates, each of which stalled it for about 0.5 s | A snapshot follows 1 s after each activation. We first blamed the replay's size and halved the snapshot interval, then reverted that |
+| The last stations took another 0.7 to 1.1 s in all four kills. We infer that they used IEC 104 and had a dispatched command, so that the leader waited for their old stream | It stops waiting once both gateways have reported a new stream |
+| The leader waited 100 ms for a [bound on log time](log-time.md) that no restarted peer has | A process that never had a bound does not wait |

@@ -7,6 +7,7 @@ import io.interlock.replication.model.Entry;
 import io.interlock.replication.model.Operation;
 import io.interlock.replication.model.Snapshot;
 import io.interlock.replication.raft.CommittedEntry;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +23,9 @@ class ApplicationDriverTest {
         List<Long> appliedIndexes = new ArrayList<>();
         LogListener listener = (LogListener) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {LogListener.class}, (proxy, method, arguments) -> {
+                    if (method.isDefault()) {
+                        return InvocationHandler.invokeDefault(proxy, method, arguments);
+                    }
                     assertThat(method.getName()).isEqualTo("onCommit");
                     return appliedIndexes.add((Long) arguments[0]);
                 });
