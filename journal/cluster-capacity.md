@@ -75,6 +75,9 @@ The archive's compaction took 0.5 to 0.9 cores in these runs; see [archive](arch
 
 ## Against the baseline
 
+The tenfold and capacity rows were later repeated on 9fe8198 and 9e68a24; see [jvm-options](jvm-options.md). Beside the baseline, tenfold load had
+p99 8.0, 9.0 and 7.7 ms and at most 173 ms after a cold start, and the capacity run had p99 26, 11 and 12 ms.
+
 The 32-core rows of docs/performance.md ran on 8e75c2b, except the storm and tenfold rows, which ran on 4fb4dd1. That commit limits the
 compiler threads of a local cluster. On 8e75c2b the storm had p99 6.1, 7.0 and 6.2 ms (baseline 7.8, 8.2, 7.5) and 765-832 MiB. The
 fault and component rows ran on e378381, as did the first command and the change delay on 8 cores.

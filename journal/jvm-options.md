@@ -87,6 +87,18 @@ Its leader had 256 MB, and requests had p50 11, p99 58 and at most 252 ms. With 
 250 ms, and the longest pause was 38 ms. Neither run had an election. The longest gap, 155 and 187 ms, is therefore
 [not a collector pause](tenfold-tail.md#a-model-update-under-that-load).
 
+**The price is probably a slower cold start.** Tenfold load at full rate straight after start, alternately on 32 cores. Other changes lie between
+the two commits, so the cause is not isolated.
+
+| | 9761c4e, 256 MB | 9fe8198, 64 MB |
+| --- | --- | --- |
+| Answers over 250 ms, of 30,500 in the first 15 s | 0; 559; 0 | 1,040; 2,263; 419 |
+| Failed requests among them | 0; 0; 0 | 0; 189; 52 |
+| p99 of the next 45 s, ms | 9.8, 10.6, 9.4 | 10.4, 9.8, 10.9 |
+
+We kept 64 MB: a model update is routine, whereas a start into the full tenfold load is not. An hour on separate machines then had 1 command
+or dispatch over 250 ms and p99.9 57 ms, against 276 and 102 ms on other hosts before. 128 MB may be a better compromise; we did not time it.
+
 ## Elections at start
 
 Two causes showed. A leader that is still loading its snapshot hands over to a replica that has finished, which is intended. The

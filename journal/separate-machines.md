@@ -99,10 +99,10 @@ Runs of 80 s had hidden two defects of release 1.0.0, which a run of 33 minutes 
   replays a second to it. On de61565, which answers retries on other threads, none of 945,505 commands and dispatches failed.
   That commit also had another socket layer, so the gain is not isolated.
 
-The full hour on e378381 had no election, but **the heap can still grow**. In minute 56 a follower paused for 492 ms:
+The full hour on e378381 had no election, but **the heap still grew**. In minute 56 a follower paused for 492 ms:
 `Pause Young (Concurrent Start) (G1 Humongous Allocation) 1385M->1148M(2576M)`. The heap was just at the marking threshold,
 where humongous allocations caused pauses 4 ms apart. These probably exceeded `GCTimeRatio`, G1's other reason to
-expand. `-Xmx` equal to `-Xms` would exclude it, at the price of the reserve for a larger model; we did not try it.
+expand. [jvm-options](jvm-options.md#a-heap-of-fixed-size) has the fix.
 
 ## A storm after a quiet period
 
