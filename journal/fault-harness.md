@@ -213,6 +213,59 @@ A 1.0.0 leader logs a warning for each early request, which it cannot decode.
 A gateway started with an unwritable cache directory, and with a damaged and a stale cache. Two concurrent gateways created
 one cache, and a training process ended after its parent was killed.
 
+## Checks after the work on latency
+
+Default options and seed 1, on the same machine. Each commit ran once.
+
+| | F | G | H |
+| --- | --- | --- | --- |
+| Commit | `9000507` | `bf7d8ae` | `9fe8198` |
+| Result | **failed** `RECOVERY`, and the harness crashed | **failed** `RECOVERY` | passed |
+| Faults; duration | 146; 850 s | 200; 1,150 s | 200; 1,192 s |
+| Recovery: median, maximum | 0.03 s, 5.82 s | 0.03 s, 5.09 s | 0.04 s, 2.75 s |
+| Longest time without a permit, the fault included | 11.6 s | 11.2 s | 11.7 s |
+
+| Promise (cases / violations) | F | G | H |
+| --- | --- | --- | --- |
+| `DURABLE_DECISIONS` | 11,487 / 1 | 723,636 / 0 | 767,963 / 0 |
+| `ONE_VERSION_ORDER` | 104,670 / 0 | 141,634 / 0 | 150,352 / 0 |
+| `IDEMPOTENT_REQUESTS` | 183,757 / 0 | 248,789 / 0 | 261,502 / 0 |
+| `SAFE_PERMITS` | 44,924 / 0 | 61,039 / 0 | 67,661 / 0 |
+| `FRESH_READINGS` | 2,526 / 0 | 3,115 / 0 | 3,430 / 0 |
+| `OPENING_EXCEPTION` | 1,037 / 0 | 1,212 / 0 | 1,275 / 0 |
+| `NO_ACCIDENTS` | 39,394 / 0 | 53,594 / 0 | 59,110 / 0 |
+| `SINGLE_USE` | 29,170 / 0 | 39,811 / 0 | 43,770 / 0 |
+| `LOGGED_TIMELY_EXECUTION` | 19,697 / 0 | 26,797 / 0 | 29,555 / 0 |
+| `EXPIRY` | 748 / 0 | 1,050 / 0 | 1,098 / 0 |
+| `SECTION_CHANGE` | 882 / 0 | 1,242 / 0 | 1,290 / 0 |
+| `MODEL_CHANGE` | 36 / 0 | 50 / 0 | 47 / 0 |
+| `OVERRIDES` | 1,458 / 0 | 1,998 / 0 | 2,095 / 0 |
+| `TAGS` | 60,724 / 0 | 83,126 / 0 | 91,685 / 0 |
+| `AUDIT` | 6 / 0 | 11 / 0 | 11 / 0 |
+| `NO_CRASH` | 190,656 / 0 | 261,538 / 0 | 275,968 / 0 |
+| `RECOVERY` | 146 / 1 | 200 / 1 | 200 / 0 |
+| `PROGRESS` | 3 / 0 | 3 / 0 | 3 / 0 |
+
+In F, the harness crashed at fault 147, on a `data-copy` directory that an earlier disk fault had left. `bf7d8ae` replaces such a
+copy, which weakens no check. The partial record has no safety violation, but the export and `audit verify` did not run. Its one
+`DURABLE_DECISIONS` violation is "no replica exported its decisions", so F does not establish durability.
+
+Both `RECOVERY` violations followed `KILL_CLUSTER`. In F, a permit took 5.8 s after fault 123. The recovery journal has the causes
+and fixes for [F](recovery.md#a-second-failed-check) and [G](recovery.md#a-third-failed-check).
+
+| `KILL_CLUSTER`: seconds until a permit / all stations fresh | Fault 17 | 62 | 123 | 184 |
+| --- | --- | --- | --- | --- |
+| G | 4.08 / **5.09** | 2.51 / 3.06 | 3.17 / 4.05 | 2.98 / 4.03 |
+| H | 2.30 / 2.29 | 2.27 / 1.93 | 2.38 / 2.75 | 2.07 / 2.15 |
+
+Four faults are a small sample. H ran on 24 reserved cores, and we did not measure its times from the launch of the processes.
+
+Seeds 2,001 to 3,000 of the deterministic simulation passed on `9000507`, with 680,046 decisions. A rolling upgrade from `0f026fe`
+to `837aafe` under load passed too. This check repeated neither on `9fe8198`.
+
+Reading the changes from G to H found no safety bug. They add no test for two branches: a leader that never had a bound on
+log time, and the stream selection with a third linked gateway.
+
 ## Planted bugs
 
 Each is a patched class ahead of the service's own, with 12 stations and two faults.
