@@ -3,33 +3,39 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.interlock</groupId>
   <artifactId>interlock-parent</artifactId>
-  <version>1.0.0</version>
+  <version>${revision}</version>
   <packaging>pom</packaging>
   <description>Network-wide switching interlock.</description>
 
   <modules>
-    <module>core</module>
-    <module>transport</module>
-    <module>protocol</module>
-    <module>replication</module>
-    <module>archive</module>
-    <module>replica</module>
-    <module>console</module>
-    <module>server</module>
-    <module>client</module>
-    <module>iec104</module>
-    <module>gateway</module>
-    <module>simulator</module>
-    <module>model-import</module>
-    <module>workload</module>
-    <module>deployment</module>
-    <module>cli</module>
-    <module>system-tests</module>
-    <module>fault-harness</module>
-    <module>benchmarks</module>
+    <module>decision/model</module>
+    <module>decision/prover</module>
+    <module>decision/state</module>
+    <module>decision/planning</module>
+    <module>service/protocol</module>
+    <module>service/transport</module>
+    <module>service/replication</module>
+    <module>service/archive</module>
+    <module>service/replica</module>
+    <module>service/server</module>
+    <module>service/console</module>
+    <module>service/gateway</module>
+    <module>service/iec104</module>
+    <module>tools/client</module>
+    <module>tools/cli</module>
+    <module>tools/deployment</module>
+    <module>tools/model-import</module>
+    <module>testing/generator</module>
+    <module>testing/simulator</module>
+    <module>testing/workload</module>
+    <module>testing/fault-harness</module>
+    <module>testing/benchmarks</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>
+    <!-- The version of the release. -->
+    <revision>2.0.0</revision>
     <maven.compiler.release>21</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
@@ -175,6 +181,32 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+      <!-- Replaces ${revision} in installed POMs. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>flatten-maven-plugin</artifactId>
+        <version>1.8.0</version>
+        <configuration>
+          <flattenMode>resolveCiFriendliesOnly</flattenMode>
+          <updatePomFile>true</updatePomFile>
+          <outputDirectory>${project.build.directory}</outputDirectory>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>verify</phase>
+            <goals>
+              <goal>flatten</goal>
+            </goals>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

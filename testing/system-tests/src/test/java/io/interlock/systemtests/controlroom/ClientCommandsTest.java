@@ -1,0 +1,360 @@
+package io.interlock.systemtests.controlroom;
+
+import static io.interlock.core.testing.Polling.waitUntil;
+import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.cli.Main;
+import io.interlock.client.ClientSettings;
+import io.interlock.client.InterlockClient;
+import io.interlock.client.ServiceStatus;
+import io.interlock.client.Session;
+import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.protocol.codec.Json;
+import io.interlock.systemtests.harness.Cli;
+import io.interlock.systemtests.harness.ClusterLogReporter;
+import io.interlock.systemtests.harness.Programs;
+import io.interlock.systemtests.harness.TestCluster;
+import io.interlock.transport.PortAllocator;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses each client command, and the manual's curl walk-through, on a real cluster. Each test restores what it switches. */
+@ExtendWith(ClusterLogReporter.class)
+class ClientCommandsTest {
+    private static final ModelDefinition MODEL = GridGenerator.generate(20, 1);
+
+    @TempDir
+    private static Path directory;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.start(
+                Files.createDirectory(directory.resolve("cluster")),
+                MODEL,
+                options -> options.withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
+        cluster.updateField("/settings", "{'travelTimePercent': 1}");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void waitForAllLinks() {
+        cluster.waitForAllLinks();
+    }
+
+    @Test
+    void runsTheCurlWalkThrough() throws IOException {
+        Programs.requireProgram("curl");
+        Programs.requireProgram("jq");
+        String script = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL)
+                .matcher(Files.readString(Path.of("../../docs/api.md")))
+                .results()
+                .map(block -> block.group(1))
+                .collect(Collectors.joining());
+        Cli.Result result = Cli.runProcess(
+                new ProcessBuilder("bash", "-euo", "pipefail", "-c", script).directory(directory.toFile()));
+        assertThat(result.exitCode()).as(result.output()).isZero();
+        assertThat(result.output()).contains("EARTH_ENERGIZED", "\"tour-3\"");
+        runCommand(0, "submit close S1.132.L1.Q0 --dispatch --wait");
+    }
+
+    @Test
+    void switchesWithAnOverride() {
+        assertThat(runCommand(1, "check open S1.33.F1.Q0"))
+                .contains("LOAD_INTERRUPTION", "ENERGIZED -> DEAD", "Loads lost");
+        assertThat(runCommand(2, "submit shut S1.33.F1.Q0"))
+                .contains("shut", "interlock submit --help")
+                .hasLineCount(2);
+        assertThat(runCommand(1, "submit open S4.33.F1.Q0")).contains("interlock override request d-");
+        String decision = queryJson(1, "/decisionId", "submit open S1.33.F1.Q0");
+        String override = queryJson(0, "/id", "override request " + decision + " --justification agreed");
+        runCommand(3, "override approve " + override);
+        runCommand(0, "override approve " + override + " --user operator2");
+        assertThat(runCommand(0, "override")).contains(override, "APPROVED");
+        String permit = queryJson(0, "/permitId", "submit open S1.33.F1.Q0 --override " + override);
+        assertThat(runCommand(0, "permits")).contains(permit, "ISSUED");
+        assertThat(runCommand(0, "dispatch " + permit + " --wait --request-id once"))
+                .contains("COMPLETED");
+        assertThat(runCommand(0, "dispatch " + permit + " --request-id once")).contains("replayed");
+        assertThat(runCommand(1, "dispatch " + permit)).contains("PERMIT_USED");
+
+        String cancelled = queryJson(0, "/permitId", "submit close S1.33.F1.Q0");
+        assertThat(runCommand(2, "permits release " + cancelled + " --drive-disabled --justification j"))
+                .contains("IN_DOUBT");
+        runCommand(0, "cancel " + cancelled);
+        assertThat(runCommand(0, "permits show " + cancelled)).contains("CANCELLED");
+        runCommand(0, "submit close S1.33.F1.Q0 --dispatch --wait");
+
+        assertThat(runCommand(0, "decisions --device S1.33.F1.Q0 --outcome refused"))
+                .contains(decision)
+                .hasLineCount(3);
+        assertThat(runCommand(0, "decisions show " + decision)).contains("REFUSED");
+        assertThat(runCommand(0, "events --types override --after 0 --count 3"))
+                .containsSubsequence("REQUESTED", "APPROVED", "CONSUMED");
+        runCommand(0, "decisions export --by operator1 --output @decisions.csv");
+        assertThat(directory.resolve("decisions.csv")).content(UTF_8).contains(decision);
+    }
+
+    @Test
+    void plansAnOutageUnderTags() throws IOException {
+        Files.writeString(directory.resolve("unsafe.csv"), "Device;Action\nS1.132.L1.Q0;Open\nS1.132.L1.Q8;Close\n");
+        assertThat(runCommand(1, "schedule run @unsafe.csv")).contains("2. CLOSE S1.132.L1.Q8: REFUSED");
+        Files.writeString(directory.resolve("plan.json"), runCommand(0, "plan isolate line L1 --json"));
+        runCommand(0, "schedule check @plan.json");
+        assertThat(runCommand(0, "schedule run @plan.json")).contains("1. OPEN S1.132.L1.Q0: COMPLETED", "9. CLOSE");
+        assertThat(runCommand(0, "stations show S1")).containsPattern("CLOSED +S1.132.L1.Q8");
+
+        String earth = queryJson(0, "/id", "tags add portable_earth --line L1 --note \u001b[2Jtower");
+        assertThat(runCommand(0, "tags")).contains("tower").doesNotContain("\u001b");
+        runCommand(1, "plan restore line L1");
+        runCommand(0, "tags remove " + earth);
+        String hold = queryJson(0, "/id", "tags add hold --line L1 --note crew");
+        runCommand(0, "tags join " + hold + " --user operator2");
+        runCommand(0, "tags remove " + hold);
+        assertThat(runCommand(1, "plan restore line L1")).contains("TAGGED");
+        applyChange("tags remove-owner " + hold + " operator2");
+
+        Files.writeString(directory.resolve("plan.json"), runCommand(0, "plan restore line L1 --json"));
+        runCommand(0, "schedule run @plan.json");
+    }
+
+    @Test
+    void runsAScheduleThroughAnOverride() throws IOException {
+        Files.writeString(directory.resolve("feeder.csv"), "device,action\nS4.33.F1.Q0,open\nS4.33.F1.Q0,close\n");
+        assertThat(runCommand(1, "schedule run @feeder.csv"))
+                .contains("1. OPEN S4.33.F1.Q0: NEEDS OVERRIDE", "2. CLOSE S4.33.F1.Q0: PERMITTED");
+        CompletableFuture<String> output = CompletableFuture.supplyAsync(
+                () -> runCommand(0, "schedule run @feeder.csv --override-justification agreed"),
+                Thread.ofPlatform()::start);
+        String override = waitUntil(
+                        () -> cluster.openSession("operator2").listOverrides().join(),
+                        overrides -> !overrides.isEmpty())
+                .getFirst()
+                .id();
+        assertThat(runCommand(0, "stations show S4")).containsPattern("CLOSED +S4.33.F1.Q0");
+        runCommand(0, "override approve " + override + " --user operator2");
+        assertThat(output.join())
+                .contains(override, "1. OPEN S4.33.F1.Q0: COMPLETED", "2. CLOSE S4.33.F1.Q0: COMPLETED");
+    }
+
+    @Test
+    void releasesACommandInDoubtWithTwoUsers() {
+        // The station's backlog, with the result of the command, is lost in its restart.
+        cluster.updateField("/devices/S1.132.L1.Q0", "{'stuck': 'AT_START'}");
+        cluster.updateField("/stations/S1", "{'silent': true}");
+        String permit = queryJson(0, "/permitId", "submit open S1.132.L1.Q0 --dispatch");
+        waitUntil(() -> runCommand(0, "permits show " + permit), text -> text.contains("IN_DOUBT"));
+        cluster.restartStation("S1");
+        cluster.updateField("/stations/S1", "{'silent': false}");
+        cluster.updateField("/devices/S1.132.L1.Q0", "{'stuck': 'NONE'}");
+        waitUntil(
+                () -> runCommand(0, "stations show S1"),
+                Pattern.compile("CLOSED +S1.132.L1.Q0").asPredicate());
+
+        String release = "permits release " + permit + " --drive-disabled --justification locked";
+        // A change of leader restarts the wait for the delivery deadline.
+        assertThat(retryCommand(release, "before its delivery deadline")).contains("IN_DOUBT");
+        assertThat(retryCommand(release + " --user operator2", "before its delivery deadline"))
+                .contains("RELEASED");
+        assertThat(runCommand(0, "permits")).doesNotContain(permit);
+    }
+
+    @Test
+    void addsAndRemovesANewReplica() throws IOException {
+        Cli.runSuccessfully(
+                "certificate",
+                "replica",
+                "r4",
+                "--authority",
+                cluster.getLocalCluster().getDirectory().getAuthorityDirectory(),
+                "--output",
+                directory.resolve("r4/tls"));
+        try (PortAllocator ports = new PortAllocator()) {
+            String peerAddress = "127.0.0.1:" + ports.allocatePorts(1);
+            String httpAddress = "127.0.0.1:" + ports.allocatePorts(1);
+            ObjectNode configuration = (ObjectNode)
+                    parseJson(Files.readString(cluster.getDirectory().resolve("r1/replica.json")));
+            configuration.put("id", "r4").put("gatewayAddress", "127.0.0.1:" + ports.allocatePorts(1));
+            configuration.withObjectProperty("peers").put("r4", peerAddress);
+            configuration.withObjectProperty("http").put("address", httpAddress);
+            Path file = Files.writeString(directory.resolve("r4/replica.json"), configuration.toString());
+            Process replica = Cli.createProcessBuilder("replica", "--config", file)
+                    .redirectOutput(directory.resolve("r4.log").toFile())
+                    .start();
+            try (InterlockClient client = InterlockClient.connect(
+                    ClientSettings.of(List.of("http://" + httpAddress), null).withTimeoutMs(120_000))) {
+                Session session = client.openSession(cluster.getClusterFile().getToken("operator1"));
+                String decision = queryJson(1, "/decisionId", "submit close S1.132.L1.Q8");
+                runCommand(0, "cluster add r4 " + peerAddress + " --user admin1");
+                waitUntil(
+                        () -> runCommand(0, "cluster"),
+                        Pattern.compile("r4 .* true").asPredicate());
+                assertThat(session.getDecision(decision).join().device()).isEqualTo("S1.132.L1.Q8");
+                waitUntil(() -> session.getStatus().join(), ServiceStatus::ready);
+                if ("r4".equals(session.getStatus().join().leaderId())) {
+                    transferLeadership();
+                }
+                retryCommand("cluster remove r4 --user admin1", "which is no majority");
+                waitUntil(() -> runCommand(0, "cluster"), members -> !members.contains("r4"));
+            } finally {
+                replica.destroyForcibly().onExit().join();
+            }
+        }
+        assertThat(runCommand(1, "submit close S1.132.L1.Q8")).contains("REFUSED");
+    }
+
+    @Test
+    void limitsANewUserToAnArea() throws IOException {
+        applyChange("user create kim --role operator --station S2");
+        JsonNode proposal = parseJson(runCommand(0, "token issue kim laptop --justification j --user admin1 --json"));
+        String secondShare = queryJson(
+                0, "/secret", "changes approve " + proposal.at("/reply/id").asText() + " --user admin2");
+        Files.writeString(directory.resolve("token"), secondShare);
+        runCommand(3, "permits --token-file @token");
+        Files.writeString(directory.resolve("token"), proposal.get("secret").asText() + "~" + secondShare + "\n");
+        runCommand(1, "submit close S2.132.L1.Q8 --token-file @token");
+        runCommand(3, "submit close S1.132.L1.Q8 --token-file @token");
+
+        JsonNode created = parseJson(runCommand(0, "token create tablet --token-file @token --json"));
+        Files.writeString(directory.resolve("own-token"), created.get("secret").asText());
+        assertThat(runCommand(0, "token --token-file @own-token"))
+                .contains("laptop", "tablet")
+                .doesNotContain("admin1");
+        runCommand(0, "token revoke " + created.at("/reply/id").asText() + " --user admin1");
+        // A replica checks a known token against its local state.
+        cluster.waitForReplication();
+        runCommand(3, "submit close S2.132.L1.Q8 --token-file @own-token");
+        applyChange("user update kim --role operator --disabled");
+        assertThat(runCommand(0, "user")).containsPattern("kim +OPERATOR +true");
+        cluster.waitForReplication();
+        runCommand(3, "submit close S2.132.L1.Q8 --token-file @token");
+    }
+
+    @Test
+    void changesRulesSensorsAndTheModelWithTwoAdministrators() throws IOException {
+        runCommand(3, "rules set earth_spread locked --justification j");
+        String change = queryJson(0, "/id", "rules set earth_spread locked --justification j --user admin1");
+        runCommand(3, "changes approve " + change + " --user admin1");
+        assertThat(runCommand(0, "changes")).contains(change, "set EARTH_SPREAD to LOCKED for the grid");
+        runCommand(0, "changes reject " + change + " --user admin2");
+        applyChange("rules set earth_spread locked --station S9");
+        assertThat(runCommand(0, "rules")).containsPattern("EARTH_SPREAD +LOCKED +station S9");
+
+        applyChange("sensors suspend S1.132.L2.VT --minutes 10");
+        assertThat(runCommand(0, "sensors")).contains("S1.132.L2.VT");
+        applyChange("sensors resume S1.132.L2.VT");
+
+        Files.writeString(
+                directory.resolve("new.json"),
+                Json.format(MODEL).replace(MODEL.stations().getLast().name(), "Renamed"));
+        change = queryJson(0, "/id", "model propose @new.json --justification j --user admin1");
+        runCommand(0, "model download --output @proposed.json --user admin2 --change " + change);
+        runCommand(0, "changes approve " + change + " --user admin2");
+        runCommand(0, "model download --output @active.json");
+        assertThat(directory.resolve("active.json")).hasSameTextualContentAs(directory.resolve("proposed.json"));
+        assertThat(runCommand(0, "search renamed")).containsPattern("STATION +S20");
+        cluster.waitForAllLinks();
+    }
+
+    @Test
+    void managesTheCluster() {
+        // The status is a sample of each replica's local state, which may fall into an election or a pause.
+        Cli.Result status = waitUntil(
+                () -> executeCommand("status"),
+                result -> result.exitCode() == 0 && result.output().contains("LEADER"));
+        assertThat(status.output()).contains("20/20").hasLineCount(4);
+        assertThat(runCommand(0, "stations")).hasLineCount(21);
+        assertThat(runCommand(0, "stations links")).contains("FRESH", "g1,g2");
+        runCommand(3, "backup --output @backup.gz");
+        assertThat(directory.resolve("backup.gz")).doesNotExist();
+        runCommand(0, "backup --output @backup.gz --user admin1");
+        assertThat(directory.resolve("backup.gz")).isNotEmptyFile();
+
+        String oldLeader = cluster.findLeader();
+        transferLeadership();
+        waitUntil(cluster::findLeader, leader -> !leader.equals(oldLeader));
+        assertThat(runCommand(2, "cluster add r4 no-port --user admin1")).contains("host:port");
+        runCommand(0, "cluster add r1 " + queryJson(0, "/0/address", "cluster") + " --user admin1");
+        runCommand(3, "cluster remove r1");
+        assertThat(runCommand(0, "cluster")).contains("r1", "r2", "r3");
+    }
+
+    private static void transferLeadership() {
+        retryCommand("cluster transfer-leadership --user admin1", "HTTP 503");
+    }
+
+    private static void applyChange(String proposal) {
+        String change = queryJson(0, "/id", proposal + " --justification j --user admin1");
+        assertThat(runCommand(0, "changes approve " + change + " --user admin2"))
+                .contains("APPLIED");
+    }
+
+    private static String queryJson(int expectedExitCode, String pointer, String commandLine) {
+        return parseJson(runCommand(expectedExitCode, commandLine + " --json"))
+                .requiredAt(pointer)
+                .asText();
+    }
+
+    private static JsonNode parseJson(String text) {
+        return Json.read(text.getBytes(UTF_8), JsonNode.class);
+    }
+
+    /** Returns the output of a command, which must exit with {@code expectedExitCode}. */
+    private static String runCommand(int expectedExitCode, String commandLine) {
+        return requireExitCode(expectedExitCode, commandLine, executeCommand(commandLine));
+    }
+
+    /** Repeats a command while it prints {@code transientError}. It must then succeed. */
+    private static String retryCommand(String commandLine, String transientError) {
+        return requireExitCode(
+                0,
+                commandLine,
+                waitUntil(
+                        () -> executeCommand(commandLine),
+                        result -> !result.output().contains(transientError)));
+    }
+
+    private static String requireExitCode(int expectedExitCode, String commandLine, Cli.Result result) {
+        assertThat(result.exitCode()).as("%s: %s", commandLine, result.output()).isEqualTo(expectedExitCode);
+        return result.output();
+    }
+
+    /** Runs a command in this JVM. "@name" stands for a file in the test's directory. */
+    private static Cli.Result executeCommand(String commandLine) {
+        String[] arguments = Stream.of((commandLine + " --cluster @cluster --timeout-ms 60000").split(" "))
+                .map(word -> word.startsWith("@")
+                        ? directory.resolve(word.substring(1)).toString()
+                        : word)
+                .toArray(String[]::new);
+        StringWriter output = new StringWriter();
+        int exitCode = Main.createCommandLine(arguments)
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(arguments);
+        return new Cli.Result(exitCode, output.toString());
+    }
+}
