@@ -38,6 +38,7 @@ public final class GridModel {
     private final IndexGroups sectionNodes;
     private final IndexGroups shuntPoints;
     private final IndexGroups nodeLoads;
+    private final IndexGroups nodeCustomers;
     private final IndexGroups nodeSources;
 
     /** Validates and indexes {@code definition}. Throws InvalidInputException naming each bad element and the cause. */
@@ -75,10 +76,12 @@ public final class GridModel {
                 nodes.size(),
                 pointCount,
                 point -> getNode2(point) == IdIndex.ABSENT ? getNode1(point) : IdIndex.ABSENT);
-        nodeLoads = new IndexGroups(
-                nodes.size(),
-                loads.size(),
-                load -> nodes.findIndex(definition.loads().get(load).node()));
+        int[] loadNodes = definition.loads().stream()
+                .mapToInt(load -> nodes.findIndex(load.node()))
+                .toArray();
+        nodeLoads = new IndexGroups(nodes.size(), loads.size(), load -> loadNodes[load]);
+        nodeCustomers = new IndexGroups(
+                nodes.size(), loads.size(), load -> isCustomer(load) ? loadNodes[load] : IdIndex.ABSENT);
         nodeSources = new IndexGroups(
                 nodes.size(),
                 sources.size(),
@@ -224,6 +227,25 @@ public final class GridModel {
 
     public IntList getNodeLoads(int node) {
         return nodeLoads.getMembers(node);
+    }
+
+    /** Returns whether de-energizing {@code load} interrupts a customer. Every load counts for the hazard rules. */
+    public boolean isCustomer(int load) {
+        return !definition.loads().get(load).shunt();
+    }
+
+    /** Returns the loads at {@code node} that are customers. */
+    public IntList getNodeCustomers(int node) {
+        return nodeCustomers.getMembers(node);
+    }
+
+    /** Returns what the sensor {@code point} reads at nominal voltage. A stored model may give that voltage in volts. */
+    public double getSensorNominalKv(int point) {
+        double nominal = getNode(getNode1(point)).nominalKv();
+        double lineKv = nominal > ModelDefinition.MAX_NOMINAL_KV ? nominal / 1000 : nominal;
+        return definition.voltageSensors().get(point - getSwitchCount()).phaseToEarth()
+                ? lineKv / Math.sqrt(3)
+                : lineKv;
     }
 
     public IntList getNodeSources(int node) {

@@ -1,5 +1,6 @@
 package io.interlock.core.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ public record ModelDefinition(
         List<Load> loads,
         List<VoltageSensor> voltageSensors) {
     public static final int FORMAT = 1;
+    /** No grid has a higher voltage, so a greater {@code nominalKv} was given in volts. */
+    public static final int MAX_NOMINAL_KV = 1500;
 
     /** A substation: the unit of telemetry and of operator authority. */
     public record Station(String id, @Nullable String name) {}
@@ -22,7 +25,11 @@ public record ModelDefinition(
     /** A connectivity node. */
     public record Node(String id, @Nullable String name, String station, double nominalKv) {}
 
-    /** A switching device. An earthing switch has no {@code node2}. No verdict depends on {@code normalPosition}. */
+    /**
+     * A switching device. An earthing switch has no {@code node2}. No verdict depends on {@code normalPosition}.
+     *
+     * @param kindUnconfirmed whether the export left open if this is an earthing switch, which forbids closing it
+     */
     public record Switch(
             String id,
             @Nullable String name,
@@ -31,7 +38,20 @@ public record ModelDefinition(
             String node1,
             @Nullable String node2,
             Position normalPosition,
-            boolean synchroCheck) {}
+            boolean synchroCheck,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean kindUnconfirmed) {
+        public Switch(
+                String id,
+                @Nullable String name,
+                String station,
+                SwitchKind kind,
+                String node1,
+                @Nullable String node2,
+                Position normalPosition,
+                boolean synchroCheck) {
+            this(id, name, station, kind, node1, node2, normalPosition, synchroCheck, false);
+        }
+    }
 
     /** A line or a transformer with two or more ends. */
     public record Branch(String id, @Nullable String name, List<String> nodes) {}
@@ -43,9 +63,33 @@ public record ModelDefinition(
             String node,
             @Nullable String externalNetwork) {}
 
-    /** A consumer, which can back-feed. */
-    public record Load(String id, @Nullable String name, String node) {}
+    /**
+     * Equipment that draws current and can back-feed.
+     *
+     * @param shunt whether it supplies no customer, like a reactor, so that de-energizing it is no interruption
+     */
+    public record Load(
+            String id,
+            @Nullable String name,
+            String node,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shunt) {
+        public Load(String id, @Nullable String name, String node) {
+            this(id, name, node, false);
+        }
+    }
 
-    /** A voltage measurement, reported by the station of its node. */
-    public record VoltageSensor(String id, @Nullable String name, String node) {}
+    /**
+     * A voltage measurement, reported by the station of its node.
+     *
+     * @param phaseToEarth whether it measures against earth, and not between two phases
+     */
+    public record VoltageSensor(
+            String id,
+            @Nullable String name,
+            String node,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean phaseToEarth) {
+        public VoltageSensor(String id, @Nullable String name, String node) {
+            this(id, name, node, false);
+        }
+    }
 }
