@@ -1,2 +1,2 @@
-/** Sequencer: orders requests and telemetry, decides, and applies the replicated log. */
+/** The interface, settings and environment of a replica. */
 package io.interlock.replica;

@@ -3,6 +3,7 @@ package io.interlock.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.interlock.replication.consensus.ReplicatedLogs;
 import io.interlock.replication.storage.SimulatedStorage;
 import java.util.List;
 import java.util.Map;

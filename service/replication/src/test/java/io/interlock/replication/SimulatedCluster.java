@@ -2,6 +2,7 @@ package io.interlock.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.replication.consensus.ReplicatedLogs;
 import io.interlock.replication.storage.SimulatedStorage;
 import io.interlock.transport.simulation.SimulatedWorld;
 import java.util.Comparator;

@@ -5,7 +5,7 @@ import io.interlock.archive.BackupFile;
 import io.interlock.archive.store.RocksDbStore;
 import io.interlock.core.InvalidInputException;
 import io.interlock.protocol.codec.FileAccess;
-import io.interlock.replication.ReplicatedLogs;
+import io.interlock.replication.consensus.ReplicatedLogs;
 import io.interlock.server.process.ReplicaConfiguration;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,9 +3,9 @@ package io.interlock.gateway.driver;
 import io.interlock.core.ControlCharacters;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.PointImage;
 import io.interlock.gateway.stream.StationSession;
-import io.interlock.gateway.stream.StationStream;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
@@ -36,7 +36,7 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     private final long timerIntervalNs;
     private final ReadThrottle throttle;
     private @Nullable Connection connection;
-    private @Nullable StationStream stream;
+    private @Nullable ChangeStream stream;
     private Cancellable timer = () -> {};
     private long frameTokenCount;
 
@@ -132,19 +132,19 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
         frameTokenCount += TOKENS_PER_CHANGE;
     }
 
-    protected final @Nullable StationStream getStream() {
+    protected final @Nullable ChangeStream getStream() {
         return stream;
     }
 
     /** Replaces the session's stream with one that starts from {@code image}, after event {@code sequence}. */
-    protected final StationStream startStream(StationStream.Header header, long sequence, PointImage image) {
+    protected final ChangeStream startStream(ChangeStream.Header header, long sequence, PointImage image) {
         StationPoints catalogEntry = context.cluster().get().stations().get(header.station());
         if (catalogEntry == null) {
             throw new InvalidInputException("station '" + header.station() + "' is not in the model");
         }
         endStream();
         frameTokenCount += (long) TOKENS_PER_DECLARED_POINT * image.getPointCount();
-        stream = new StationStream(header, sequence, image, this, context.queue());
+        stream = new ChangeStream(header, sequence, image, this, context.queue());
         stream.applyCatalog(catalogEntry);
         return stream;
     }

@@ -5,8 +5,8 @@ import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.DriverSession;
+import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.RawValue;
-import io.interlock.gateway.stream.StationStream;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.AsduType;
@@ -31,7 +31,7 @@ final class Iec104Session extends DriverSession implements CommandSequencer.Chan
     private final Iec104Driver driver;
     private final Iec104Driver.Station station;
     private final int commonAddress;
-    private final StationStream.Header header;
+    private final ChangeStream.Header header;
     private final long clockOriginNs;
     private final PointIndex points;
     private final LinkLayer link;
@@ -47,7 +47,7 @@ final class Iec104Session extends DriverSession implements CommandSequencer.Chan
         this.driver = driver;
         this.station = station;
         commonAddress = station.addresses().commonAddress();
-        header = new StationStream.Header(
+        header = new ChangeStream.Header(
                 station.addresses().station(),
                 driver.random().nextLong(),
                 context.cluster().get().incarnation(),

@@ -2,8 +2,8 @@ package io.interlock.gateway.iec104;
 
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
 
+import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.RawValue;
-import io.interlock.gateway.stream.StationStream;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -15,7 +15,7 @@ import java.util.BitSet;
  * contradict it, which makes the point unknown until an interrogation that was sent after the event arrived.
  */
 final class ReadingMerger {
-    private final StationStream stream;
+    private final ChangeStream stream;
     private final int[] currentValues;
 
     /** The merged events of each point since the last interrogation was sent, where {@link #hasEvent} is set. */
@@ -26,14 +26,14 @@ final class ReadingMerger {
     private boolean hasContradiction;
 
     /** All points of {@code stream} must have bad quality. */
-    ReadingMerger(StationStream stream) {
+    ReadingMerger(ChangeStream stream) {
         this.stream = stream;
         currentValues = new int[stream.getImage().getPointCount()];
         eventValues = new int[currentValues.length];
         Arrays.setAll(currentValues, this::getBadQuality);
     }
 
-    StationStream getStream() {
+    ChangeStream getStream() {
         return stream;
     }
 

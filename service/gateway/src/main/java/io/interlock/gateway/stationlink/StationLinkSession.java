@@ -5,8 +5,8 @@ import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.StationReport.CommandReport;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.DriverSession;
+import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.ClusterView;
-import io.interlock.gateway.stream.StationStream;
 import io.interlock.protocol.station.CommandState;
 import io.interlock.protocol.station.CommandUpdate;
 import io.interlock.protocol.station.GatewayMessage;
@@ -133,8 +133,8 @@ final class StationLinkSession extends DriverSession {
         if (!isSubscribed) {
             throw new InvalidInputException("snapshot arrived before subscribe");
         }
-        StationStream stream = startStream(
-                new StationStream.Header(station, snapshot.getEpoch(), snapshot.getIncarnation(), false),
+        ChangeStream stream = startStream(
+                new ChangeStream.Header(station, snapshot.getEpoch(), snapshot.getIncarnation(), false),
                 snapshot.getSequence(),
                 StationMessages.createImage(snapshot));
         for (CommandUpdate update : snapshot.getCommandsList()) {
@@ -144,7 +144,7 @@ final class StationLinkSession extends DriverSession {
         sendProbe(nowNs);
     }
 
-    private void applyUpdates(StationStream stream, PointUpdates updates) {
+    private void applyUpdates(ChangeStream stream, PointUpdates updates) {
         StationMessages.checkSequence("updates.first_sequence", updates.getFirstSequence(), stream.getSequence() + 1);
         StationMessages.checkUpdates(updates, stream.getImage());
         for (int offset = 0; offset < updates.getValuesCount(); offset++) {
@@ -155,13 +155,13 @@ final class StationLinkSession extends DriverSession {
         countUpdates(updates.getValuesCount());
     }
 
-    private void applyEcho(StationStream stream, ProbeEcho echo) {
+    private void applyEcho(ChangeStream stream, ProbeEcho echo) {
         StationMessages.checkSequence("echo.sequence", echo.getSequence(), stream.getSequence());
         probes.acceptEcho(echo.getProbeId())
                 .ifPresent(sendTimeNs -> stream.advanceWatermark(sendTimeNs, echo.getStationClockMs()));
     }
 
-    private static void applyCommandUpdate(StationStream stream, CommandUpdate update) {
+    private static void applyCommandUpdate(ChangeStream stream, CommandUpdate update) {
         StationMessages.checkSequence("command_update.sequence", update.getSequence(), stream.getSequence() + 1);
         CommandReport report = StationMessages.toReport(update);
         stream.appendCommandStatus(
@@ -172,8 +172,8 @@ final class StationLinkSession extends DriverSession {
         return update.getState() == CommandState.COMMAND_STATE_ACCEPTED;
     }
 
-    private StationStream requireStream(String field) {
-        StationStream stream = getStream();
+    private ChangeStream requireStream(String field) {
+        ChangeStream stream = getStream();
         if (stream == null) {
             throw new InvalidInputException(field + " arrived before the first snapshot");
         }

@@ -9,15 +9,15 @@ import org.jspecify.annotations.Nullable;
  * the number of links and gives a busy station no more turns than any other.
  */
 public final class StreamQueue {
-    private final SequencedSet<StationStream> streams = new LinkedHashSet<>();
+    private final SequencedSet<ChangeStream> streams = new LinkedHashSet<>();
     private boolean hasUrgentStream;
 
-    synchronized void addStream(StationStream stream, boolean isUrgent) {
+    synchronized void addStream(ChangeStream stream, boolean isUrgent) {
         streams.add(stream);
         hasUrgentStream |= isUrgent;
     }
 
-    synchronized void removeStream(StationStream stream) {
+    synchronized void removeStream(ChangeStream stream) {
         streams.remove(stream);
     }
 
@@ -26,7 +26,7 @@ public final class StreamQueue {
         return hasUrgentStream;
     }
 
-    public synchronized @Nullable StationStream pollStream() {
+    public synchronized @Nullable ChangeStream pollStream() {
         if (streams.isEmpty()) {
             hasUrgentStream = false;
             return null;

@@ -3,9 +3,9 @@ package io.interlock.gateway.uplink;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.gateway.metrics.GatewayMetrics;
+import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.LogClock;
-import io.interlock.gateway.stream.StationStream;
 import io.interlock.gateway.stream.StreamQueue;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
@@ -20,7 +20,7 @@ import java.util.Set;
 final class ActiveStreams {
     private final StreamQueue queue;
     private final GatewayMetrics metrics;
-    private final Map<String, StationStream> streamsByStation = new LinkedHashMap<>();
+    private final Map<String, ChangeStream> streamsByStation = new LinkedHashMap<>();
     private final Map<String, LinkState> changedLinks = new LinkedHashMap<>();
 
     ActiveStreams(StreamQueue queue, GatewayMetrics metrics) {
@@ -37,7 +37,7 @@ final class ActiveStreams {
         List<StationReport> reports = new ArrayList<>();
         int itemCount = 0;
         while (itemCount < maxItems) {
-            StationStream stream = queue.pollStream();
+            ChangeStream stream = queue.pollStream();
             if (stream == null) {
                 break;
             }
@@ -68,7 +68,7 @@ final class ActiveStreams {
 
     /** Marks every link and watermark as unsent, for a leader that has not received them. */
     void resendLinksAndWatermarks() {
-        for (StationStream stream : List.copyOf(streamsByStation.values())) {
+        for (ChangeStream stream : List.copyOf(streamsByStation.values())) {
             setLinkState(stream, true);
             stream.resendWatermark();
         }
@@ -77,7 +77,7 @@ final class ActiveStreams {
     /** Applies a new catalog, and returns the stations whose earlier reports it invalidates. */
     Set<String> applyCatalog(ClusterView cluster) {
         Set<String> changedStations = new HashSet<>();
-        for (StationStream stream : List.copyOf(streamsByStation.values())) {
+        for (ChangeStream stream : List.copyOf(streamsByStation.values())) {
             if (applyCatalogEntry(stream, cluster)) {
                 changedStations.add(stream.getHeader().station());
             }
@@ -86,7 +86,7 @@ final class ActiveStreams {
     }
 
     void requestSnapshot(String station) {
-        StationStream stream = streamsByStation.get(station);
+        ChangeStream stream = streamsByStation.get(station);
         if (stream != null) {
             stream.requestSnapshot();
         }
@@ -94,15 +94,15 @@ final class ActiveStreams {
 
     /** Passes {@code command} to the station's session. Without a link it is dropped; the leader sends it again. */
     void deliverCommand(FieldCommand command) {
-        StationStream stream = streamsByStation.get(command.station());
+        ChangeStream stream = streamsByStation.get(command.station());
         if (stream != null) {
             metrics.commands().increment();
             stream.getSession().deliverCommand(command);
         }
     }
 
-    private void activateStream(StationStream stream, ClusterView cluster) {
-        StationStream previous = streamsByStation.get(stream.getHeader().station());
+    private void activateStream(ChangeStream stream, ClusterView cluster) {
+        ChangeStream previous = streamsByStation.get(stream.getHeader().station());
         if (previous != null && !previous.getSession().equals(stream.getSession())) {
             previous.getSession().close("a newer connection of this station replaces this one");
         }
@@ -110,7 +110,7 @@ final class ActiveStreams {
         applyCatalogEntry(stream, cluster);
     }
 
-    private boolean applyCatalogEntry(StationStream stream, ClusterView cluster) {
+    private boolean applyCatalogEntry(ChangeStream stream, ClusterView cluster) {
         StationPoints entry = cluster.stations().get(stream.getHeader().station());
         if (entry != null) {
             return stream.applyCatalog(entry);
@@ -120,7 +120,7 @@ final class ActiveStreams {
         return true;
     }
 
-    private void setLinkState(StationStream stream, boolean isUp) {
+    private void setLinkState(ChangeStream stream, boolean isUp) {
         String station = stream.getHeader().station();
         if (isUp) {
             streamsByStation.put(station, stream);

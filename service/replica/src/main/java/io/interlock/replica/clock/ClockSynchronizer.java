@@ -25,7 +25,7 @@ public final class ClockSynchronizer {
     private final Map<String, ClockRequest> deferredRequestByReplica = new LinkedHashMap<>();
 
     private @Nullable String remoteLeaderId;
-    private @Nullable LogClock publishedClock;
+    private @Nullable TermClock publishedClock;
     private @Nullable PendingFetch pendingFetch;
 
     private record PendingFetch(long term, Runnable callback, Cancellable timer) {}
@@ -71,7 +71,7 @@ public final class ClockSynchronizer {
     }
 
     /** Starts to answer probes. An entry of the term of {@code clock} must be committed. */
-    public void publishClock(LogClock clock) {
+    public void publishClock(TermClock clock) {
         publishedClock = clock;
         sendProbe();
         deferredRequestByReplica.forEach(this::handleRequest);

@@ -58,13 +58,13 @@ public final class LogTimeBounds {
      * Returns the clock for leading {@code term}. Only a bound of {@code lastLoggedTerm} counts, because the leader of
      * that term may have jumped past every bound of an earlier term.
      */
-    public LogClock startClock(long term, long lastLoggedTerm, long lastLoggedTimeMs, long nowNs) {
+    public TermClock startClock(long term, long lastLoggedTerm, long lastLoggedTimeMs, long nowNs) {
         OptionalLong boundMs = getUpperBoundMs(lastLoggedTerm, nowNs);
         // A bound below the logged time proves that a clock broke the drift assumption, as in a suspended machine.
         boolean isBoundValid = boundMs.isPresent() && boundMs.getAsLong() >= lastLoggedTimeMs;
         return isBoundValid
-                ? new LogClock(term, boundMs.getAsLong(), nowNs, false)
-                : new LogClock(term, lastLoggedTimeMs + JUMP_MS, nowNs, true);
+                ? new TermClock(term, boundMs.getAsLong(), nowNs, false)
+                : new TermClock(term, lastLoggedTimeMs + JUMP_MS, nowNs, true);
     }
 
     private static Sample selectTighterSample(Sample first, Sample second) {

@@ -14,8 +14,8 @@ import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.CommitListener;
-import io.interlock.replica.ReplicaContext;
-import io.interlock.replica.clock.LogClock;
+import io.interlock.replica.clock.TermClock;
+import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.sequencer.Sequencer;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
@@ -255,7 +255,7 @@ public final class GatewayEndpoint implements CommitListener {
 
     private void sendHeartbeat(GatewaySession session) {
         if (leadership != null) {
-            LogClock clock = leadership.sequencer().getClock();
+            TermClock clock = leadership.sequencer().getClock();
             session.sendMessage(new ReplicaToGateway.LeaderHeartbeat(
                     clock.term(),
                     context.committed().getState().getIncarnation(),

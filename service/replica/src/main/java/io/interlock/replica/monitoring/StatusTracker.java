@@ -10,6 +10,7 @@ import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.replica.CommitListener;
 import io.interlock.replica.ReplicaEnvironment;
+import io.interlock.replica.ReplicaMetrics;
 import io.interlock.replica.ReplicaStatus;
 import io.interlock.replica.clock.LogTimeBounds;
 import io.interlock.replica.commit.CommittedState;

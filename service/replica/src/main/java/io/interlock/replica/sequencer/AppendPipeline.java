@@ -1,8 +1,8 @@
 package io.interlock.replica.sequencer;
 
 import io.interlock.core.state.log.LogEntry;
-import io.interlock.replica.ReplicaContext;
 import io.interlock.replica.commit.EncodedEntry;
+import io.interlock.replica.commit.ReplicaContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

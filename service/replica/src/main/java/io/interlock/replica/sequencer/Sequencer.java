@@ -13,12 +13,12 @@ import io.interlock.core.state.Decider;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
-import io.interlock.replica.ReplicaContext;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.FairQueue;
 import io.interlock.replica.admission.RequestPriority;
-import io.interlock.replica.clock.LogClock;
+import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.EncodedEntry;
+import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.peer.OperationResult;
 import java.time.Duration;
 import java.util.List;
@@ -53,7 +53,7 @@ public final class Sequencer {
     private static final int QUEUE_CAPACITY_FACTOR = 3;
 
     private final ReplicaContext context;
-    private final LogClock clock;
+    private final TermClock clock;
     private final AppendPipeline pipeline;
     private final SpeculativeState speculative;
     private final FairQueue<QueuedRequest> queue;
@@ -72,7 +72,7 @@ public final class Sequencer {
             Consumer<OperationResult> callback) {}
 
     /** Starts the term of {@code clock}. The committed state must include the whole log. */
-    public Sequencer(ReplicaContext context, LogClock clock, long incarnation) {
+    public Sequencer(ReplicaContext context, TermClock clock, long incarnation) {
         this.context = context;
         this.clock = clock;
         termStartNs = context.getLoop().getMonotonicTimeNs();
@@ -85,7 +85,7 @@ public final class Sequencer {
         pipeline.appendOpenBatch();
     }
 
-    public LogClock getClock() {
+    public TermClock getClock() {
         return clock;
     }
 

@@ -5,9 +5,9 @@ import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
-import io.interlock.replica.ReplicaContext;
 import io.interlock.replica.archiving.RecordOverlay;
-import io.interlock.replica.clock.LogClock;
+import io.interlock.replica.clock.TermClock;
+import io.interlock.replica.commit.ReplicaContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,14 +16,14 @@ final class SpeculativeState {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpeculativeState.class);
 
     private final ReplicaContext context;
-    private final LogClock clock;
+    private final TermClock clock;
     private final AppendPipeline pipeline;
     private final RecordOverlay uncommittedRecords;
 
     private InterlockState state;
     private Decider decider;
 
-    SpeculativeState(ReplicaContext context, LogClock clock, AppendPipeline pipeline) {
+    SpeculativeState(ReplicaContext context, TermClock clock, AppendPipeline pipeline) {
         this.context = context;
         this.clock = clock;
         this.pipeline = pipeline;

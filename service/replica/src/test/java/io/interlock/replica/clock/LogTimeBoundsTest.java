@@ -13,7 +13,7 @@ class LogTimeBoundsTest {
     void newClockIsNeverBehindTheOldLeadersDespiteDelayAndDrift(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         LogTimeBounds bounds = new LogTimeBounds();
-        LogClock oldClock = new LogClock(3, random.nextLong(1_000_000), 0, false);
+        TermClock oldClock = new TermClock(3, random.nextLong(1_000_000), 0, false);
         double leaderRate = random.nextDouble(0.999, 1.001);
         long followerOriginNs = random.nextLong();
         long timeNs = 0;
@@ -24,7 +24,7 @@ class LogTimeBoundsTest {
             timeNs += random.nextLong(1L << random.nextInt(40));
         }
 
-        LogClock newClock = bounds.startClock(4, 3, oldClock.startLogTimeMs(), followerOriginNs + timeNs);
+        TermClock newClock = bounds.startClock(4, 3, oldClock.startLogTimeMs(), followerOriginNs + timeNs);
 
         assertThat(newClock.hasJumped()).isFalse();
         assertThat(newClock.startLogTimeMs()).isGreaterThan(oldClock.getTimeMs((long) (timeNs * leaderRate)));
@@ -44,7 +44,7 @@ class LogTimeBoundsTest {
         LogTimeBounds bounds = new LogTimeBounds();
         bounds.addSample(3, 1_000, 0);
 
-        assertThat(bounds.startClock(5, 4, 900, 0)).isEqualTo(new LogClock(5, 31_900, 0, true));
-        assertThat(bounds.startClock(5, 3, 5_000, 0)).isEqualTo(new LogClock(5, 36_000, 0, true));
+        assertThat(bounds.startClock(5, 4, 900, 0)).isEqualTo(new TermClock(5, 31_900, 0, true));
+        assertThat(bounds.startClock(5, 3, 5_000, 0)).isEqualTo(new TermClock(5, 36_000, 0, true));
     }
 }

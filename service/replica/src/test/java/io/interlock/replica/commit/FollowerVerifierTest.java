@@ -10,7 +10,7 @@ import io.interlock.core.state.Decider;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.topology.Reading;
-import io.interlock.replica.monitoring.ReplicaMetrics;
+import io.interlock.replica.ReplicaMetrics;
 import io.interlock.transport.simulation.SimulatedWorld;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;

@@ -11,19 +11,19 @@ import io.interlock.replication.model.HardState;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Operation;
 import io.interlock.replication.model.Snapshot;
+import io.interlock.replication.peer.ConsensusMessage;
+import io.interlock.replication.peer.ConsensusMessage.Append;
+import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
+import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
+import io.interlock.replication.peer.ConsensusMessage.PeerState;
+import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
+import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
+import io.interlock.replication.peer.ConsensusMessage.RequestVote;
+import io.interlock.replication.peer.ConsensusMessage.StartElection;
+import io.interlock.replication.peer.ConsensusMessage.Vote;
 import io.interlock.replication.peer.PayloadKind;
 import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.PeerListener;
-import io.interlock.replication.peer.PeerMessage;
-import io.interlock.replication.peer.PeerMessage.Append;
-import io.interlock.replication.peer.PeerMessage.AppendAccepted;
-import io.interlock.replication.peer.PeerMessage.AppendRejected;
-import io.interlock.replication.peer.PeerMessage.PeerState;
-import io.interlock.replication.peer.PeerMessage.ReadIndexRequest;
-import io.interlock.replication.peer.PeerMessage.ReadIndexResponse;
-import io.interlock.replication.peer.PeerMessage.RequestVote;
-import io.interlock.replication.peer.PeerMessage.StartElection;
-import io.interlock.replication.peer.PeerMessage.Vote;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.CommittedEntry;
@@ -195,7 +195,7 @@ final class ConsensusNode implements PeerListener {
     }
 
     @Override
-    public void onMessage(Peer peer, PeerMessage message) {
+    public void onMessage(Peer peer, ConsensusMessage message) {
         handleEvent(() -> dispatchMessage(peer, message));
     }
 
@@ -229,7 +229,7 @@ final class ConsensusNode implements PeerListener {
         loop.execute(() -> handleEvent(event));
     }
 
-    private void dispatchMessage(Peer peer, PeerMessage message) {
+    private void dispatchMessage(Peer peer, ConsensusMessage message) {
         switch (message) {
             case PeerState state -> onPeerState(peer, state);
             case Append append -> onAppend(peer, append);
@@ -260,7 +260,8 @@ final class ConsensusNode implements PeerListener {
 
     private void onAppend(Peer leader, Append append) {
         boolean isOverloaded = application.getBacklogBytes() + durableLog.getQueuedBytes() > MAX_BACKLOG_BYTES;
-        PeerMessage response = raft.handleAppend(leader.getMemberId(), isOverloaded ? append.withoutEntries() : append);
+        ConsensusMessage response =
+                raft.handleAppend(leader.getMemberId(), isOverloaded ? append.withoutEntries() : append);
         if (append.term() == raft.getTerm()) {
             elections.onLeaderContact();
         }

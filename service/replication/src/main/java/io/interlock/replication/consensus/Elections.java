@@ -1,11 +1,11 @@
 package io.interlock.replication.consensus;
 
 import io.interlock.replication.model.MemberId;
+import io.interlock.replication.peer.ConsensusMessage.RequestVote;
+import io.interlock.replication.peer.ConsensusMessage.StartElection;
+import io.interlock.replication.peer.ConsensusMessage.Vote;
+import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 import io.interlock.replication.peer.Peer;
-import io.interlock.replication.peer.PeerMessage.RequestVote;
-import io.interlock.replication.peer.PeerMessage.StartElection;
-import io.interlock.replication.peer.PeerMessage.Vote;
-import io.interlock.replication.peer.PeerMessage.VoteKind;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;

@@ -1,9 +1,9 @@
 package io.interlock.replication.consensus;
 
 import io.interlock.replication.model.Entry;
+import io.interlock.replication.peer.ConsensusMessage.Append;
+import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
 import io.interlock.replication.peer.Peer;
-import io.interlock.replication.peer.PeerMessage.Append;
-import io.interlock.replication.peer.PeerMessage.AppendRejected;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.MemoryLog;
 import io.interlock.replication.raft.RaftCore;

@@ -2,9 +2,9 @@ package io.interlock.replication.consensus;
 
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Membership;
+import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
+import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
 import io.interlock.replication.peer.Peer;
-import io.interlock.replication.peer.PeerMessage.AppendAccepted;
-import io.interlock.replication.peer.PeerMessage.AppendRejected;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;

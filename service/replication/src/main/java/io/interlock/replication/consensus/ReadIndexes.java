@@ -2,9 +2,9 @@ package io.interlock.replication.consensus;
 
 import io.interlock.replication.ReplicationException;
 import io.interlock.replication.model.MemberId;
+import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
+import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
 import io.interlock.replication.peer.Peer;
-import io.interlock.replication.peer.PeerMessage.ReadIndexRequest;
-import io.interlock.replication.peer.PeerMessage.ReadIndexResponse;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.peer.Ticks;
 import io.interlock.replication.raft.RaftCore;

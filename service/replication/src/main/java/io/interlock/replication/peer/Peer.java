@@ -1,7 +1,7 @@
 package io.interlock.replication.peer;
 
 import io.interlock.replication.model.MemberId;
-import io.interlock.replication.peer.PeerMessage.PeerState;
+import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.transport.Connection;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -31,7 +31,7 @@ public final class Peer {
     private final long bootNonce;
     private final EventLoop loop;
     private final List<Connection> connections = new ArrayList<>();
-    private final Map<Frame.Channel, Connection> sendConnections = new EnumMap<>(Frame.Channel.class);
+    private final Map<PeerFrame.Channel, Connection> sendConnections = new EnumMap<>(PeerFrame.Channel.class);
     private final Deque<Payload> bulkQueue = new ArrayDeque<>();
     private long bulkQueueBytes;
     private int bulkOffset;
@@ -63,17 +63,17 @@ public final class Peer {
     }
 
     public boolean isOpen() {
-        return hasChannel(Frame.Channel.CONTROL);
+        return hasChannel(PeerFrame.Channel.CONTROL);
     }
 
-    public void sendMessage(PeerMessage message) {
-        sendControlFrame(new Frame.Consensus(message));
+    public void sendMessage(ConsensusMessage message) {
+        sendControlFrame(new PeerFrame.Consensus(message));
     }
 
     /** Sends {@code bytes} at most once; a payload larger than one chunk uses the bulk connection. */
     public void sendPayload(PayloadKind kind, byte[] bytes) {
         if (bytes.length <= CHUNK_BYTES) {
-            sendControlFrame(new Frame.Chunk(kind, bytes.length, bytes));
+            sendControlFrame(new PeerFrame.Chunk(kind, bytes.length, bytes));
         } else if (bulkQueueBytes + bytes.length > MAX_BULK_BYTES) {
             LOGGER.warn(
                     "Dropping {} of {} bytes for {}: the send queue is limited to {} bytes",
@@ -93,13 +93,13 @@ public final class Peer {
     }
 
     /** Both replicas may dial at once. Each then sends on its first connection of a channel, and reads from all. */
-    void addConnection(Frame.Channel channel, Connection connection) {
+    void addConnection(PeerFrame.Channel channel, Connection connection) {
         connections.add(connection);
         sendConnections.putIfAbsent(channel, connection);
         scheduleChunk();
     }
 
-    boolean hasChannel(Frame.Channel channel) {
+    boolean hasChannel(PeerFrame.Channel channel) {
         return sendConnections.containsKey(channel);
     }
 
@@ -129,14 +129,14 @@ public final class Peer {
 
     private void sendChunk() {
         isChunkScheduled = false;
-        Connection connection = sendConnections.get(Frame.Channel.BULK);
+        Connection connection = sendConnections.get(PeerFrame.Channel.BULK);
         Payload payload = bulkQueue.peekFirst();
         if (connection == null || payload == null || !connection.isWritable()) {
             return;
         }
         byte[] bytes = payload.bytes();
         byte[] chunk = Arrays.copyOfRange(bytes, bulkOffset, Math.min(bytes.length, bulkOffset + CHUNK_BYTES));
-        connection.send(Frame.encodeFrame(new Frame.Chunk(payload.kind(), bytes.length, chunk)));
+        connection.send(PeerFrame.encodeFrame(new PeerFrame.Chunk(payload.kind(), bytes.length, chunk)));
         bulkOffset += chunk.length;
         if (bulkOffset == bytes.length) {
             bulkQueue.pollFirst();
@@ -146,10 +146,10 @@ public final class Peer {
         scheduleChunk();
     }
 
-    private void sendControlFrame(Frame frame) {
-        Connection connection = sendConnections.get(Frame.Channel.CONTROL);
+    private void sendControlFrame(PeerFrame frame) {
+        Connection connection = sendConnections.get(PeerFrame.Channel.CONTROL);
         if (connection != null) {
-            connection.send(Frame.encodeFrame(frame));
+            connection.send(PeerFrame.encodeFrame(frame));
         }
     }
 }

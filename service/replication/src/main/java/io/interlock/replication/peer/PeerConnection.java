@@ -2,7 +2,7 @@ package io.interlock.replication.peer;
 
 import io.interlock.replication.model.ChunkedPayload;
 import io.interlock.replication.model.CorruptDataException;
-import io.interlock.replication.peer.PeerMessage.PeerState;
+import io.interlock.replication.peer.ConsensusMessage.PeerState;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.Identity;
@@ -15,7 +15,7 @@ final class PeerConnection implements ConnectionHandler {
     private final PeerNetwork network;
     private final PeerListener listener;
     /** Chosen by the side that dials, so null on an accepted connection until its first frame. */
-    private Frame.@Nullable Channel channel;
+    private PeerFrame.@Nullable Channel channel;
 
     private @Nullable Connection connection;
     private @Nullable Peer peer;
@@ -23,7 +23,7 @@ final class PeerConnection implements ConnectionHandler {
     private int idleTicks;
     private ChunkedPayload payload = new ChunkedPayload();
 
-    PeerConnection(PeerNetwork network, PeerListener listener, Frame.@Nullable Channel channel) {
+    PeerConnection(PeerNetwork network, PeerListener listener, PeerFrame.@Nullable Channel channel) {
         this.network = network;
         this.listener = listener;
         this.channel = channel;
@@ -42,10 +42,10 @@ final class PeerConnection implements ConnectionHandler {
     @Override
     public void onFrame(byte[] bytes) {
         idleTicks = 0;
-        switch (Frame.decodeFrame(bytes)) {
-            case Frame.Hello hello -> onHello(hello);
-            case Frame.Chunk chunk -> onChunk(requirePeer(), chunk);
-            case Frame.Consensus consensus -> {
+        switch (PeerFrame.decodeFrame(bytes)) {
+            case PeerFrame.Hello hello -> onHello(hello);
+            case PeerFrame.Chunk chunk -> onChunk(requirePeer(), chunk);
+            case PeerFrame.Consensus consensus -> {
                 if (consensus.message() instanceof PeerState state) {
                     requirePeer().setState(state);
                 }
@@ -77,7 +77,7 @@ final class PeerConnection implements ConnectionHandler {
 
     void sendHello() {
         if (connection != null && channel != null) {
-            connection.send(Frame.encodeFrame(network.createHello(channel)));
+            connection.send(PeerFrame.encodeFrame(network.createHello(channel)));
         }
     }
 
@@ -98,7 +98,7 @@ final class PeerConnection implements ConnectionHandler {
         }
     }
 
-    private void onHello(Frame.Hello hello) {
+    private void onHello(PeerFrame.Hello hello) {
         Connection openConnection = Objects.requireNonNull(connection);
         Identity identity = openConnection.getPeer();
         if (identity == null || identity.role() != Identity.Role.REPLICA) {
@@ -119,7 +119,7 @@ final class PeerConnection implements ConnectionHandler {
         }
     }
 
-    private void onChunk(Peer sender, Frame.Chunk chunk) {
+    private void onChunk(Peer sender, PeerFrame.Chunk chunk) {
         payload.addChunk(chunk.bytes());
         if (chunk.totalBytes() > Peer.MAX_BULK_BYTES || payload.getSizeBytes() > chunk.totalBytes()) {
             throw new CorruptDataException("received " + payload.getSizeBytes() + " bytes of a payload of "

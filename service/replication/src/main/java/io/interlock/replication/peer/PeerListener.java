@@ -8,7 +8,7 @@ public interface PeerListener {
 
     void onPeerClose(Peer peer);
 
-    void onMessage(Peer peer, PeerMessage message);
+    void onMessage(Peer peer, ConsensusMessage message);
 
     void onPayload(Peer peer, PayloadKind kind, ChunkedPayload payload);
 

@@ -25,7 +25,7 @@ public final class PeerNetwork {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
     private static final Framing FRAMING = Framing.ofLengthPrefix(4 << 20);
 
-    private record DialTarget(String replicaId, String address, Frame.Channel channel) {}
+    private record DialTarget(String replicaId, String address, PeerFrame.Channel channel) {}
 
     private final ReplicationSettings settings;
     private final EventLoop loop;
@@ -97,9 +97,9 @@ public final class PeerNetwork {
         }
     }
 
-    Frame.Hello createHello(Frame.Channel channel) {
+    PeerFrame.Hello createHello(PeerFrame.Channel channel) {
         HardState state = hardState.get();
-        return new Frame.Hello(channel, state.incarnation(), state.self().diskId(), bootNonce);
+        return new PeerFrame.Hello(channel, state.incarnation(), state.self().diskId(), bootNonce);
     }
 
     /** Returns whether this replica may exchange messages with a replica of {@code incarnation}. */
@@ -115,7 +115,7 @@ public final class PeerNetwork {
 
     /** Adds {@code connection} to its session, or returns null if a different live process has {@code replicaId}. */
     @Nullable
-    Peer attachConnection(String replicaId, Frame.Hello hello, Connection connection) {
+    Peer attachConnection(String replicaId, PeerFrame.Hello hello, Connection connection) {
         Peer previous = peers.get(replicaId);
         if (replicaId.equals(settings.replicaId())) {
             return null;
@@ -155,7 +155,7 @@ public final class PeerNetwork {
         dialedConnections.values().removeIf(PeerConnection::isClosed);
         addresses.forEach((replicaId, address) -> {
             Peer peer = peers.get(replicaId);
-            for (Frame.Channel channel : Frame.Channel.values()) {
+            for (PeerFrame.Channel channel : PeerFrame.Channel.values()) {
                 if (!replicaId.equals(settings.replicaId()) && (peer == null || !peer.hasChannel(channel))) {
                     dialTarget(new DialTarget(replicaId, address, channel));
                     dialTarget(new DialTarget(
@@ -168,7 +168,7 @@ public final class PeerNetwork {
     private void logNewFailure(DialTarget target, PeerConnection connection) {
         String failure = connection.getHandshakeFailure();
         if (failure != null
-                && target.channel() == Frame.Channel.CONTROL
+                && target.channel() == PeerFrame.Channel.CONTROL
                 && !failure.equals(loggedFailures.put(target.address(), failure))) {
             LOGGER.warn("{} cannot reach {}: {}", settings.replicaId(), target.replicaId(), failure);
         }
@@ -183,7 +183,7 @@ public final class PeerNetwork {
         }
     }
 
-    private PeerConnection createConnection(Frame.@Nullable Channel channel) {
+    private PeerConnection createConnection(PeerFrame.@Nullable Channel channel) {
         PeerConnection connection = new PeerConnection(this, listener, channel);
         connections.add(connection);
         return connection;

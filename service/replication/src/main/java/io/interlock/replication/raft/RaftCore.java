@@ -5,13 +5,13 @@ import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Membership;
 import io.interlock.replication.model.Operation;
 import io.interlock.replication.model.Snapshot;
-import io.interlock.replication.peer.PeerMessage;
-import io.interlock.replication.peer.PeerMessage.Append;
-import io.interlock.replication.peer.PeerMessage.AppendAccepted;
-import io.interlock.replication.peer.PeerMessage.AppendRejected;
-import io.interlock.replication.peer.PeerMessage.RequestVote;
-import io.interlock.replication.peer.PeerMessage.Vote;
-import io.interlock.replication.peer.PeerMessage.VoteKind;
+import io.interlock.replication.peer.ConsensusMessage;
+import io.interlock.replication.peer.ConsensusMessage.Append;
+import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
+import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
+import io.interlock.replication.peer.ConsensusMessage.RequestVote;
+import io.interlock.replication.peer.ConsensusMessage.Vote;
+import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 import io.interlock.replication.storage.GroupCommitLog;
 import io.interlock.replication.storage.StoredState;
 import io.microraft.Ordered;
@@ -139,7 +139,7 @@ public final class RaftCore {
     }
 
     /** Returns the response to {@code append}, which must not be sent before the log is durable. */
-    public PeerMessage handleAppend(MemberId sender, Append append) {
+    public ConsensusMessage handleAppend(MemberId sender, Append append) {
         // MicroRaft ignores all entries of a request that starts below its commit index.
         RaftMessage response = runtime.exchangeMessage(
                 node, RaftModels.toRaftMessage(sender, append.withoutEntriesUpTo(getCommitIndex())));

@@ -5,7 +5,7 @@ import io.interlock.core.rules.RuleModes;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.commit.ReplicaSnapshot;
-import io.interlock.replication.ReplicatedLogs;
+import io.interlock.replication.consensus.ReplicatedLogs;
 import java.util.List;
 
 /**

@@ -22,7 +22,7 @@ import io.interlock.protocol.simulator.ControlMessages.Indication;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
-import io.interlock.replication.ReplicatedLogs;
+import io.interlock.replication.consensus.ReplicatedLogs;
 import io.interlock.simulator.recording.FieldEvent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -142,7 +142,7 @@ public final class EventHub implements AutoCloseable {
         long startNs = System.nanoTime();
         GridView view =
                 service.queryStateCopy(Consistency.LINEARIZABLE, GridView::new).get();
-        Frame frame = new Frame(view, previousView);
+        EventFrame frame = new EventFrame(view, previousView);
         previousView = view;
         round++;
         Map<Long, ArchiveBatch> batches = new HashMap<>();
@@ -181,7 +181,7 @@ public final class EventHub implements AutoCloseable {
                 service.getStatus());
     }
 
-    private void publishTo(Subscriber subscriber, ArchiveBatch batch, Frame frame, Heartbeat heartbeat) {
+    private void publishTo(Subscriber subscriber, ArchiveBatch batch, EventFrame frame, Heartbeat heartbeat) {
         Buffer logged = Buffer.buffer();
         batch.events().stream()
                 .filter(event -> subscriber.types.contains(event.type()))

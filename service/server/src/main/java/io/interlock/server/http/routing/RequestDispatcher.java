@@ -9,7 +9,7 @@ import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.protocol.http.Problem;
 import io.interlock.server.http.routing.Route.Access;
-import io.interlock.server.http.routing.Router.Match;
+import io.interlock.server.http.routing.RouteMatcher.Match;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Context;
 import io.vertx.core.Handler;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestDispatcher implements Handler<HttpServerRequest> {
     private static final String BEARER_PREFIX = "Bearer ";
 
-    private final Router router;
+    private final RouteMatcher router;
     private final BiFunction<String, Access, CompletableFuture<User>> authenticator;
     private final Supplier<String> roleSupplier;
     private final HttpMetrics metrics;
@@ -48,7 +48,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
             BiFunction<String, Access, CompletableFuture<User>> authenticator,
             Supplier<String> roleSupplier,
             MeterRegistry registry) {
-        this.router = new Router(routes);
+        this.router = new RouteMatcher(routes);
         this.authenticator = authenticator;
         this.roleSupplier = roleSupplier;
         this.metrics = new HttpMetrics(registry);

@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.Map;
 
 /** Matches paths to routes. Segments are decoded after splitting and never normalized, because ids are arbitrary text. */
-final class Router {
+final class RouteMatcher {
     record Match(Route route, Map<String, String> pathParameters) {}
 
     private record Template(Route route, String[] segments) {}
 
     private final List<Template> templates;
 
-    Router(List<Route> routes) {
+    RouteMatcher(List<Route> routes) {
         templates = routes.stream()
                 .map(route -> new Template(route, route.path().split("/", -1)))
                 .toList();

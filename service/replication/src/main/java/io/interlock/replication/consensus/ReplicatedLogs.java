@@ -1,6 +1,8 @@
-package io.interlock.replication;
+package io.interlock.replication.consensus;
 
-import io.interlock.replication.consensus.RaftReplicatedLog;
+import io.interlock.replication.ReplicatedLog;
+import io.interlock.replication.ReplicationEnvironment;
+import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.model.ClusterState;
 import io.interlock.replication.model.CorruptDataException;
 import io.interlock.replication.model.Entry;

@@ -1,8 +1,8 @@
-package io.interlock.replica;
+package io.interlock.replica.commit;
 
-import io.interlock.replica.commit.CommittedState;
-import io.interlock.replica.monitoring.ReplicaMetrics;
-import io.interlock.replica.reads.ReadBarrier;
+import io.interlock.replica.ReplicaEnvironment;
+import io.interlock.replica.ReplicaMetrics;
+import io.interlock.replica.ReplicaSettings;
 import io.interlock.transport.EventLoop;
 
 /** The parts that the components of one replica share. */

@@ -1,4 +1,4 @@
-package io.interlock.replica.reads;
+package io.interlock.replica.commit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 

@@ -14,15 +14,15 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.NotEmpty;
 import org.junit.jupiter.api.Test;
 
-class RouterTest {
-    private final Router router = new Router(List.of(Route.define(HttpMethod.GET, "/v1/{id}/diagram", "")
+class RouteMatcherTest {
+    private final RouteMatcher router = new RouteMatcher(List.of(Route.define(HttpMethod.GET, "/v1/{id}/diagram", "")
             .replyWith(String.class, CompletableFuture::completedFuture)));
 
     @Property(seed = "1")
     void returnsAnyIdUnchanged(@ForAll @NotEmpty String id) {
         String path = "/v1/" + encodeSegment(id).replace("%2B", "+") + "/diagram";
         assertThat(router.findMatches(path))
-                .extracting(Router.Match::pathParameters)
+                .extracting(RouteMatcher.Match::pathParameters)
                 .containsExactly(Map.of("id", id));
     }
 

@@ -10,16 +10,16 @@ import io.interlock.replication.model.Entry;
 import io.interlock.replication.model.MemberId;
 import io.interlock.replication.model.Membership;
 import io.interlock.replication.model.Operation;
-import io.interlock.replication.peer.PeerMessage.Append;
-import io.interlock.replication.peer.PeerMessage.AppendAccepted;
-import io.interlock.replication.peer.PeerMessage.AppendRejected;
-import io.interlock.replication.peer.PeerMessage.PeerState;
-import io.interlock.replication.peer.PeerMessage.ReadIndexRequest;
-import io.interlock.replication.peer.PeerMessage.ReadIndexResponse;
-import io.interlock.replication.peer.PeerMessage.RequestVote;
-import io.interlock.replication.peer.PeerMessage.StartElection;
-import io.interlock.replication.peer.PeerMessage.Vote;
-import io.interlock.replication.peer.PeerMessage.VoteKind;
+import io.interlock.replication.peer.ConsensusMessage.Append;
+import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
+import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
+import io.interlock.replication.peer.ConsensusMessage.PeerState;
+import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
+import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
+import io.interlock.replication.peer.ConsensusMessage.RequestVote;
+import io.interlock.replication.peer.ConsensusMessage.StartElection;
+import io.interlock.replication.peer.ConsensusMessage.Vote;
+import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,13 +28,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The wire format between replicas. */
-class FrameTest {
+class PeerFrameTest {
     @Test
     void decodesWhatItEncodes() {
         SplittableRandom random = new SplittableRandom(1);
         for (int i = 0; i < 200; i++) {
-            for (Frame frame : generateFrames(random)) {
-                assertThat(Frame.decodeFrame(Frame.encodeFrame(frame)))
+            for (PeerFrame frame : generateFrames(random)) {
+                assertThat(PeerFrame.decodeFrame(PeerFrame.encodeFrame(frame)))
                         .usingRecursiveComparison()
                         .withStrictTypeChecking()
                         .isEqualTo(frame);
@@ -44,10 +44,10 @@ class FrameTest {
 
     @Test
     void rejectsMutatedFramesOnlyAsCorruptData() {
-        for (Frame frame : generateFrames(new SplittableRandom(1))) {
-            MutationFuzzer.fuzzDecoder(Frame.encodeFrame(frame), bytes -> {
+        for (PeerFrame frame : generateFrames(new SplittableRandom(1))) {
+            MutationFuzzer.fuzzDecoder(PeerFrame.encodeFrame(frame), bytes -> {
                 try {
-                    Frame.decodeFrame(bytes);
+                    PeerFrame.decodeFrame(bytes);
                 } catch (CorruptDataException rejection) {
                     throw new InvalidInputException(rejection.getMessage());
                 }
@@ -58,13 +58,13 @@ class FrameTest {
     @Test
     void rejectsEntriesThatAreNotConsecutive() {
         Entry entry = new Entry(7, 1, new Operation.SetAddress("r1", ""));
-        byte[] bytes = Frame.encodeFrame(new Frame.Consensus(new Append(1, 5, 1, 0, 0, List.of(entry))));
+        byte[] bytes = PeerFrame.encodeFrame(new PeerFrame.Consensus(new Append(1, 5, 1, 0, 0, List.of(entry))));
 
-        assertThatThrownBy(() -> Frame.decodeFrame(bytes))
+        assertThatThrownBy(() -> PeerFrame.decodeFrame(bytes))
                 .hasMessageStartingWith("entry 7 of term 1 cannot follow entry 5");
     }
 
-    private static List<Frame> generateFrames(RandomGenerator random) {
+    private static List<PeerFrame> generateFrames(RandomGenerator random) {
         int term = random.nextInt(2, Integer.MAX_VALUE);
         long index = random.nextLong(1L << 62);
         byte[] bytes = new byte[random.nextInt(300)];
@@ -75,7 +75,7 @@ class FrameTest {
                 new Entry(index + 2, term, new Operation.ConfirmBoot(member.replicaId(), random.nextLong())),
                 new Entry(index + 3, term, new Operation.SetAddress(member.replicaId(), "host:1")),
                 new Entry(index + 4, term, new Membership(List.of(member), List.of(new MemberId("r2", 0))))));
-        Stream<PeerMessage> messages = Stream.of(
+        Stream<ConsensusMessage> messages = Stream.of(
                 new PeerState(
                         term,
                         random.nextBoolean(),
@@ -91,13 +91,14 @@ class FrameTest {
                 new StartElection(term),
                 new ReadIndexRequest(random.nextLong()),
                 new ReadIndexResponse(random.nextLong(), index));
-        Stream<Frame> otherFrames = Stream.of(
-                new Frame.Hello(
-                        Frame.Channel.values()[random.nextInt(2)],
+        Stream<PeerFrame> otherFrames = Stream.of(
+                new PeerFrame.Hello(
+                        PeerFrame.Channel.values()[random.nextInt(2)],
                         random.nextLong(),
                         random.nextLong(),
                         random.nextLong()),
-                new Frame.Chunk(PayloadKind.values()[random.nextInt(2)], term, bytes));
-        return Stream.concat(messages.map(Frame.Consensus::new), otherFrames).toList();
+                new PeerFrame.Chunk(PayloadKind.values()[random.nextInt(2)], term, bytes));
+        return Stream.concat(messages.map(PeerFrame.Consensus::new), otherFrames)
+                .toList();
     }
 }

@@ -4,7 +4,7 @@ import io.interlock.replication.model.Entry;
 import java.util.List;
 
 /** A consensus message. Its sender is the authenticated peer of the connection, never a field. */
-public sealed interface PeerMessage {
+public sealed interface ConsensusMessage {
     /**
      * The heartbeat between any two replicas. It never waits for the disk.
      *
@@ -12,14 +12,14 @@ public sealed interface PeerMessage {
      */
     record PeerState(
             int term, boolean isLeader, boolean hasLeader, boolean isSuspect, boolean isReady, long commitIndex)
-            implements PeerMessage {
+            implements ConsensusMessage {
         /** What is assumed of a peer until its first heartbeat. */
         public static final PeerState UNKNOWN = new PeerState(0, false, false, true, false, 0);
     }
 
     /** Raft's AppendEntries. {@code readRound} identifies the read barriers that a response confirms. */
     record Append(int term, long previousIndex, int previousTerm, long commitIndex, long readRound, List<Entry> entries)
-            implements PeerMessage {
+            implements ConsensusMessage {
         /** Returns the equivalent request that continues from {@code index}, or from as close to it as possible. */
         public Append withoutEntriesUpTo(long index) {
             int skippedCount = Math.clamp(index - previousIndex, 0, entries.size());
@@ -42,10 +42,10 @@ public sealed interface PeerMessage {
     }
 
     /** The sender's log is durable, and equals the leader's, up to {@code lastIndex}. */
-    record AppendAccepted(int term, long lastIndex, long readRound) implements PeerMessage {}
+    record AppendAccepted(int term, long lastIndex, long readRound) implements ConsensusMessage {}
 
     /** The sender's log cannot match the leader's after {@code hintIndex}, where it has {@code hintTerm}. */
-    record AppendRejected(int term, long hintIndex, int hintTerm) implements PeerMessage {}
+    record AppendRejected(int term, long hintIndex, int hintTerm) implements ConsensusMessage {}
 
     /** The phase of an election. */
     enum VoteKind {
@@ -56,17 +56,17 @@ public sealed interface PeerMessage {
     }
 
     /** Raft's RequestVote. */
-    record RequestVote(VoteKind kind, int term, long lastIndex, int lastTerm) implements PeerMessage {}
+    record RequestVote(VoteKind kind, int term, long lastIndex, int lastTerm) implements ConsensusMessage {}
 
     /** The response to {@link RequestVote}. */
-    record Vote(boolean isPreVote, int term, boolean isGranted) implements PeerMessage {}
+    record Vote(boolean isPreVote, int term, boolean isGranted) implements ConsensusMessage {}
 
     /** The leader's request that the recipient take over: Raft's TimeoutNow. */
-    record StartElection(int term) implements PeerMessage {}
+    record StartElection(int term) implements ConsensusMessage {}
 
     /** A follower's request for the leader's confirmed commit index. */
-    record ReadIndexRequest(long requestId) implements PeerMessage {}
+    record ReadIndexRequest(long requestId) implements ConsensusMessage {}
 
     /** The response to {@link ReadIndexRequest}. */
-    record ReadIndexResponse(long requestId, long commitIndex) implements PeerMessage {}
+    record ReadIndexResponse(long requestId, long commitIndex) implements ConsensusMessage {}
 }

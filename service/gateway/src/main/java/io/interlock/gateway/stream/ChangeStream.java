@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * replaced by a snapshot, and the resulting gap in the sequence ranges tells the replicas that anything may have changed.
  * Nothing is reported before the first watermark, by which replicas order the snapshots of different epochs.
  */
-public final class StationStream {
+public final class ChangeStream {
     private static final int MIN_EVENT_CAPACITY = 4096;
     private static final int MAX_NAMED_POINTS = 5;
 
@@ -53,7 +53,7 @@ public final class StationStream {
     public record Header(String station, long epoch, long incarnation, boolean isPrivate) {}
 
     /** Creates a stream whose {@code image} is the state after event {@code sequence}. */
-    public StationStream(Header header, long sequence, PointImage image, StationSession session, StreamQueue queue) {
+    public ChangeStream(Header header, long sequence, PointImage image, StationSession session, StreamQueue queue) {
         this.header = header;
         this.sequence = sequence;
         this.image = image;

@@ -4,19 +4,19 @@ import io.interlock.replication.model.CorruptDataException;
 import io.interlock.replication.model.Decoder;
 import io.interlock.replication.model.Encoder;
 import io.interlock.replication.model.Entry;
-import io.interlock.replication.peer.PeerMessage.Append;
-import io.interlock.replication.peer.PeerMessage.AppendAccepted;
-import io.interlock.replication.peer.PeerMessage.AppendRejected;
-import io.interlock.replication.peer.PeerMessage.PeerState;
-import io.interlock.replication.peer.PeerMessage.ReadIndexRequest;
-import io.interlock.replication.peer.PeerMessage.ReadIndexResponse;
-import io.interlock.replication.peer.PeerMessage.RequestVote;
-import io.interlock.replication.peer.PeerMessage.StartElection;
-import io.interlock.replication.peer.PeerMessage.Vote;
-import io.interlock.replication.peer.PeerMessage.VoteKind;
+import io.interlock.replication.peer.ConsensusMessage.Append;
+import io.interlock.replication.peer.ConsensusMessage.AppendAccepted;
+import io.interlock.replication.peer.ConsensusMessage.AppendRejected;
+import io.interlock.replication.peer.ConsensusMessage.PeerState;
+import io.interlock.replication.peer.ConsensusMessage.ReadIndexRequest;
+import io.interlock.replication.peer.ConsensusMessage.ReadIndexResponse;
+import io.interlock.replication.peer.ConsensusMessage.RequestVote;
+import io.interlock.replication.peer.ConsensusMessage.StartElection;
+import io.interlock.replication.peer.ConsensusMessage.Vote;
+import io.interlock.replication.peer.ConsensusMessage.VoteKind;
 
-/** The wire format of {@link PeerMessage}: a type byte, then the components in order. */
-final class PeerMessageCodec {
+/** The wire format of {@link ConsensusMessage}: a type byte, then the components in order. */
+final class ConsensusMessageCodec {
     private static final int PEER_STATE = 1;
     private static final int APPEND = 2;
     private static final int APPEND_ACCEPTED = 3;
@@ -27,9 +27,9 @@ final class PeerMessageCodec {
     private static final int READ_INDEX_REQUEST = 8;
     private static final int READ_INDEX_RESPONSE = 9;
 
-    private PeerMessageCodec() {}
+    private ConsensusMessageCodec() {}
 
-    static Encoder writeMessage(Encoder output, PeerMessage message) {
+    static Encoder writeMessage(Encoder output, ConsensusMessage message) {
         return switch (message) {
             case PeerState state ->
                 output.writeByte(PEER_STATE)
@@ -78,7 +78,7 @@ final class PeerMessageCodec {
         };
     }
 
-    static PeerMessage readMessage(Decoder input) {
+    static ConsensusMessage readMessage(Decoder input) {
         int type = input.readByte();
         return switch (type) {
             case PEER_STATE ->

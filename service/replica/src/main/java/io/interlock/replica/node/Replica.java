@@ -1,4 +1,4 @@
-package io.interlock.replica;
+package io.interlock.replica.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -6,13 +6,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.replica.ReplicaEnvironment;
+import io.interlock.replica.ReplicaService;
+import io.interlock.replica.ReplicaSettings;
 import io.interlock.replica.archiving.ArchiveCopier;
 import io.interlock.replica.clock.ClockSynchronizer;
-import io.interlock.replica.clock.LogClock;
 import io.interlock.replica.clock.LogTimeBounds;
+import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.EncodedEntry;
 import io.interlock.replica.commit.FollowerVerifier;
 import io.interlock.replica.commit.IdleChecker;
+import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.field.GatewayEndpoint;
 import io.interlock.replica.field.GatewayFailover;
 import io.interlock.replica.monitoring.StatusTracker;
@@ -217,7 +221,7 @@ public final class Replica implements LogListener {
 
     private void startLeading(long term, long incarnation) {
         InterlockState state = context.committed().getState();
-        LogClock clock = bounds.startClock(
+        TermClock clock = bounds.startClock(
                 term, state.getTerm(), state.getLogTimeMs(), context.getLoop().getMonotonicTimeNs());
         if (clock.hasJumped()) {
             context.metrics().logTimeJumps().increment();

@@ -1,4 +1,4 @@
-package io.interlock.replica;
+package io.interlock.replica.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,8 +13,13 @@ import io.interlock.core.api.User;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.UserDirectory;
+import io.interlock.replica.Backup;
+import io.interlock.replica.ReplicaService;
+import io.interlock.replica.ReplicaStatus;
+import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.AdmissionLimiter;
 import io.interlock.replica.admission.RequestPriority;
+import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.monitoring.StatusTracker;
 import io.interlock.replica.peer.LeaderOperation;
 import io.interlock.replica.reads.QueryRunner;

@@ -10,14 +10,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state events of one publication. Each is encoded at most once, whatever the number of subscribers. */
-final class Frame {
+final class EventFrame {
     private record Key(EventType type, boolean isComplete, String station) {}
 
     private final GridView view;
     private final @Nullable GridView previousView;
     private final Map<Key, Buffer> encodedEvents = new HashMap<>();
 
-    Frame(GridView view, @Nullable GridView previousView) {
+    EventFrame(GridView view, @Nullable GridView previousView) {
         this.view = view;
         this.previousView = previousView != null && previousView.hasSameModel(view) ? previousView : null;
     }

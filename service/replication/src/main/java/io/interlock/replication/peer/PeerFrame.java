@@ -5,7 +5,7 @@ import io.interlock.replication.model.Decoder;
 import io.interlock.replication.model.Encoder;
 
 /** A frame on a connection between replicas. */
-sealed interface Frame {
+sealed interface PeerFrame {
     int PROTOCOL_VERSION = 1;
     int HELLO = 1;
     int CONSENSUS = 2;
@@ -18,15 +18,15 @@ sealed interface Frame {
     }
 
     /** Identifies the sending process. It is the first frame in each direction, and is repeated as a keepalive. */
-    record Hello(Channel channel, long incarnation, long diskId, long bootNonce) implements Frame {}
+    record Hello(Channel channel, long incarnation, long diskId, long bootNonce) implements PeerFrame {}
 
     /** Carries a consensus message. */
-    record Consensus(PeerMessage message) implements Frame {}
+    record Consensus(ConsensusMessage message) implements PeerFrame {}
 
     /** The next part of a payload of {@code totalBytes}. */
-    record Chunk(PayloadKind kind, int totalBytes, byte[] bytes) implements Frame {}
+    record Chunk(PayloadKind kind, int totalBytes, byte[] bytes) implements PeerFrame {}
 
-    static byte[] encodeFrame(Frame frame) {
+    static byte[] encodeFrame(PeerFrame frame) {
         Encoder output = new Encoder();
         switch (frame) {
             case Hello hello ->
@@ -36,7 +36,8 @@ sealed interface Frame {
                         .writeLong(hello.incarnation())
                         .writeLong(hello.diskId())
                         .writeLong(hello.bootNonce());
-            case Consensus consensus -> PeerMessageCodec.writeMessage(output.writeByte(CONSENSUS), consensus.message());
+            case Consensus consensus ->
+                ConsensusMessageCodec.writeMessage(output.writeByte(CONSENSUS), consensus.message());
             case Chunk chunk ->
                 output.writeByte(CHUNK)
                         .writeByte(chunk.kind().ordinal())
@@ -46,12 +47,12 @@ sealed interface Frame {
         return output.toByteArray();
     }
 
-    static Frame decodeFrame(byte[] bytes) {
+    static PeerFrame decodeFrame(byte[] bytes) {
         Decoder input = new Decoder(bytes);
         int type = input.readByte();
         return switch (type) {
             case HELLO -> readHello(input);
-            case CONSENSUS -> new Consensus(PeerMessageCodec.readMessage(input));
+            case CONSENSUS -> new Consensus(ConsensusMessageCodec.readMessage(input));
             case CHUNK -> new Chunk(input.readEnum(PayloadKind.values()), input.readInt(), input.readBytes());
             default -> throw new CorruptDataException("unknown frame type " + type);
         };

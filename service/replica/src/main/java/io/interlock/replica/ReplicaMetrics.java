@@ -1,4 +1,4 @@
-package io.interlock.replica.monitoring;
+package io.interlock.replica;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.stream.LongStream;
 
-/** The counters and timers of a replica. {@link StatusTracker} registers the gauges. */
+/** The counters and timers of a replica. {@code StatusTracker} registers the gauges. */
 public record ReplicaMetrics(
         Timer decisionDuration,
         Timer commitDuration,

@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
  *
  * @param hasJumped true if the time since the last logged entry is unknown, so that everything timed has expired
  */
-public record LogClock(long term, long startLogTimeMs, long startNs, boolean hasJumped) {
+public record TermClock(long term, long startLogTimeMs, long startNs, boolean hasJumped) {
     public long getTimeMs(long nowNs) {
         return startLogTimeMs + NANOSECONDS.toMillis(nowNs - startNs);
     }

@@ -1,0 +1,2 @@
+/** Assembles a replica from its components. */
+package io.interlock.replica.node;
