@@ -25,6 +25,7 @@
     <module>tools/cli</module>
     <module>tools/deployment</module>
     <module>tools/model-import</module>
+    <module>testing/oracle</module>
     <module>testing/generator</module>
     <module>testing/simulator</module>
     <module>testing/workload</module>

@@ -1,0 +1,270 @@
+package io.interlock.oracle;
+
+import static io.interlock.oracle.Worlds.existsWorld;
+import static io.interlock.oracle.Worlds.withValue;
+
+import io.interlock.core.model.SwitchKind;
+import io.interlock.oracle.OracleCode.Mode;
+import io.interlock.oracle.OracleNetwork.World;
+import io.interlock.oracle.OracleState.Permit;
+import io.interlock.oracle.OracleState.Phase;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * The specification of verdicts, by exhaustive enumeration of worlds. Exponential: for small networks only. It follows
+ * later changes of its state. In a map of values, an absent point is uncertain.
+ */
+public final class Oracle {
+    private final OracleState state;
+    private final OracleNetwork network;
+
+    public Oracle(OracleState state) {
+        this.state = state;
+        network = state.network;
+    }
+
+    /** Returns the codes that refuse {@code command}. A permit for it voids {@link #findPreemptedPermits}. */
+    public Set<OracleCode> checkCommand(TestCommand command) {
+        OracleReading reading = state.getReading(command.device());
+        if (state.permits.stream()
+                .anyMatch(permit -> permit.command().device().equals(command.device())
+                        && (permit.phase() == Phase.ISSUED || !isOpening(command)))) {
+            return Set.of(OracleCode.DEVICE_RESERVED);
+        }
+        if (reading == OracleReading.of(command.isClose())) {
+            return Set.of(OracleCode.ALREADY_IN_POSITION);
+        }
+        if (reading.isUnknown() && !isOpening(command)) {
+            return Set.of(OracleCode.POSITION_UNKNOWN);
+        }
+        if (command.isClose() && network.getSwitch(command.device()).kindUnconfirmed()) {
+            return Set.of(OracleCode.KIND_UNCONFIRMED);
+        }
+        Set<OracleCode> codes = findViolations(command);
+        if (listOtherPermits(command).stream().anyMatch(permit -> blocksCommand(permit, command))) {
+            codes.add(OracleCode.PERMIT_CONFLICT);
+        }
+        return codes;
+    }
+
+    /** Returns the checked rules that {@code command} itself violates. */
+    public Set<OracleCode> findViolations(TestCommand command) {
+        Set<OracleCode> codes = EnumSet.copyOf(OracleCode.RULES);
+        codes.removeIf(rule ->
+                state.getMode(rule) == Mode.DO_NOT_CHECK || !violatesRule(command, rule, state.listOutstanding()));
+        return codes;
+    }
+
+    /** Returns the permits for which {@code command} is refused with PERMIT_CONFLICT. */
+    public List<TestCommand> findBlockingPermits(TestCommand command) {
+        return selectCommands(listOtherPermits(command), permit -> blocksCommand(permit, command));
+    }
+
+    /** Returns the ISSUED permits that a permit for {@code command} voids. */
+    public List<TestCommand> findPreemptedPermits(TestCommand command) {
+        return selectCommands(
+                listOtherPermits(command),
+                permit -> isOpening(command) && permit.phase() == Phase.ISSUED && endangersRetained(permit, command));
+    }
+
+    /** Returns the dispatched commands that could violate a hold on {@code node}, and so prevent it. */
+    public List<TestCommand> findHoldViolators(String node) {
+        OracleState held = new OracleState(state, network);
+        held.heldNodes.clear();
+        held.heldNodes.add(node);
+        return selectCommands(
+                state.permits,
+                permit -> permit.phase() != Phase.ISSUED
+                        && new Oracle(held).violatesRule(permit.command(), OracleCode.TAGGED, state.listOutstanding()));
+    }
+
+    /** Returns the rules that closing an earthing switch at {@code node} would violate. */
+    public Set<OracleCode> checkPortableEarth(String node) {
+        String device = "portable earth at " + node;
+        OracleState extended = new OracleState(state, network.withEarthingSwitch(device, node));
+        extended.readings.put(device, OracleReading.INACTIVE);
+        return new Oracle(extended).findViolations(TestCommand.closeDevice(device));
+    }
+
+    /** Returns the disconnectors in travel that the opening {@code command} newly puts under load in some world. */
+    public List<String> findLoadedDisconnectors(TestCommand command) {
+        return listTravelingDisconnectors().stream()
+                .filter(device -> isOpening(command)
+                        && !holdsInAllWorlds(
+                                command,
+                                getInitialValues(command, state.listOutstanding()),
+                                transition -> !transition.newlyLoads(device)))
+                .toList();
+    }
+
+    /** Returns whether {@code command} violates {@code rule}, which is defined on one world, in every world. */
+    public boolean isViolationCertain(TestCommand command, OracleCode rule) {
+        return holdsInAllWorlds(
+                command,
+                getInitialValues(command, state.listOutstanding()),
+                transition -> transition.violatesRule(rule));
+    }
+
+    /** Returns whether, for some positions of the permitted devices, no value of the unknown readings avoids the rule. */
+    public boolean isViolationIndependentOfUnknowns(TestCommand command, OracleCode rule) {
+        List<TestCommand> outstanding = state.listOutstanding();
+        for (int positions = 0; positions < 1 << outstanding.size(); positions++) {
+            Map<String, Boolean> values = getInitialValues(command, List.of());
+            for (int index = 0; index < outstanding.size(); index++) {
+                values.replace(outstanding.get(index).device(), (positions & (1 << index)) != 0);
+            }
+            if (holdsInAllWorlds(command, values, transition -> transition.violatesRule(rule))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public Set<String> findInterruptedNodes(TestCommand command) {
+        List<Map<String, Boolean>> subsets = state.listSubsets(state.listOutstanding());
+        Set<String> nodes = new TreeSet<>(network.customerNodes);
+        nodes.removeIf(node -> subsets.stream().noneMatch(values -> interruptsLoad(command, values, node)));
+        return nodes;
+    }
+
+    private boolean violatesRule(TestCommand command, OracleCode rule, List<TestCommand> outstanding) {
+        if (rule.isOpeningRule() || (rule == OracleCode.TAGGED && isOpening(command))) {
+            return isOpening(command)
+                    && state.listSubsets(outstanding).stream()
+                            .anyMatch(values -> violatesOpeningRule(command, rule, values));
+        }
+        Map<String, Boolean> values = getInitialValues(command, outstanding);
+        if (rule == OracleCode.UNDEFINED_AREA) {
+            return command.isClose()
+                    && network.getTerminals(command.device()).stream()
+                            .map(node -> new OracleColoring(state).getColor(node, values))
+                            .anyMatch(color -> color.name().equals("UNDEFINED") || !color.isCertain());
+        }
+        return existsWorld(values, world -> new Transition(state, command, world).violatesRule(rule));
+    }
+
+    private boolean violatesOpeningRule(TestCommand command, OracleCode rule, Map<String, Boolean> values) {
+        return switch (rule) {
+            case LOAD_INTERRUPTION ->
+                network.customerNodes.stream().anyMatch(node -> interruptsLoad(command, values, node));
+            case NETWORK_SPLIT ->
+                holdsInAllWorlds(
+                        command,
+                        values,
+                        transition -> transition.before.isActive(command.device())
+                                && transition.isBetweenIslands(transition.after));
+            case BYPASS_REMOVAL ->
+                listTravelingDisconnectors().stream()
+                        .anyMatch(device ->
+                                holdsInAllWorlds(command, values, transition -> transition.newlyLoads(device)));
+            default -> holdsInAllWorlds(command, values, transition -> transition.violatesRule(rule));
+        };
+    }
+
+    /** The table of conflicts. */
+    private boolean blocksCommand(Permit permit, TestCommand command) {
+        if (!isOpening(command)) {
+            return permit.phase() == Phase.ISSUED
+                    ? endangersRetained(permit, command)
+                    : endangersPermit(permit.command(), command, rule -> true);
+        }
+        return permit.phase() != Phase.OVERDUE
+                && endangersRetained(permit, command)
+                && (permit.phase() == Phase.DISPATCHED || conflictsForAllUnknowns(permit.command(), command));
+    }
+
+    private boolean endangersRetained(Permit permit, TestCommand command) {
+        return new Oracle(state.retainReadings(permit)).endangersPermit(permit.command(), command, rule -> true);
+    }
+
+    private boolean endangersPermit(TestCommand permit, TestCommand command, Predicate<OracleCode> isSelected) {
+        return listConflictRules(isSelected).stream().anyMatch(rule -> gainsViolation(permit, command, rule));
+    }
+
+    private boolean conflictsForAllUnknowns(TestCommand permit, TestCommand opening) {
+        List<OracleCode> rules = listConflictRules(OracleCode::isDefinedOnOneWorld);
+        return endangersPermit(permit, opening, OracleCode::isOpeningRule)
+                || state.listSubsets(state.listOutstanding()).stream()
+                        .anyMatch(values -> !existsWorld(
+                                values,
+                                world -> rules.stream().noneMatch(rule -> gainsInWorld(permit, opening, rule, world))));
+    }
+
+    private List<OracleCode> listConflictRules(Predicate<OracleCode> isSelected) {
+        return OracleCode.RULES.stream()
+                .filter(isSelected)
+                .filter(rule -> state.getMode(rule) == Mode.LOCKED
+                        || (state.getMode(rule) == Mode.OVERRIDABLE && !rule.isOpeningRule()))
+                .toList();
+    }
+
+    private boolean gainsViolation(TestCommand permit, TestCommand command, OracleCode rule) {
+        if (rule.isDefinedOnOneWorld()) {
+            return existsWorld(
+                    state.getValues(state.listOutstanding()), world -> gainsInWorld(permit, command, rule, world));
+        }
+        List<TestCommand> others = new ArrayList<>(state.listOutstanding());
+        others.remove(permit);
+        boolean wasViolated = violatesRule(permit, rule, others);
+        others.add(command);
+        return !wasViolated && violatesRule(permit, rule, others);
+    }
+
+    private boolean gainsInWorld(TestCommand permit, TestCommand command, OracleCode rule, World world) {
+        World initial = world.withPosition(permit.device(), !permit.isClose());
+        Predicate<Boolean> isViolated = isClosed ->
+                new Transition(state, permit, initial.withPosition(command.device(), isClosed)).violatesRule(rule);
+        return isViolated.test(command.isClose()) && !isViolated.test(!command.isClose());
+    }
+
+    private boolean interruptsLoad(TestCommand command, Map<String, Boolean> values, String node) {
+        if (!holdsInAllWorlds(command, values, transition -> transition.isEnergized(node, transition.before))) {
+            return false;
+        }
+        Transition possible = new Transition(state, command, point -> values.getOrDefault(point, true));
+        return holdsInAllWorlds(command, values, transition -> !transition.isEnergized(node, transition.after))
+                || (values.getOrDefault(command.device(), false)
+                        && possible.reachesAny(node, possible.before, network.sourceNodes)
+                        && !possible.reachesAny(node, possible.after, network.sourceNodes)
+                        && holdsInAllWorlds(
+                                command,
+                                values,
+                                transition -> transition.reachesAny(node, transition.before, transition.terminals)));
+    }
+
+    private boolean holdsInAllWorlds(
+            TestCommand command, Map<String, Boolean> values, Predicate<Transition> predicate) {
+        return !existsWorld(values, world -> !predicate.test(new Transition(state, command, world)));
+    }
+
+    private boolean isOpening(TestCommand command) {
+        return !command.isClose() && network.getSwitch(command.device()).kind().isLoadBreaking();
+    }
+
+    private List<String> listTravelingDisconnectors() {
+        return state.readings.keySet().stream()
+                .filter(point -> state.getReading(point) == OracleReading.IN_TRAVEL
+                        && network.getSwitch(point).kind() == SwitchKind.DISCONNECTOR)
+                .toList();
+    }
+
+    private List<Permit> listOtherPermits(TestCommand command) {
+        return state.permits.stream()
+                .filter(permit -> !permit.command().device().equals(command.device()))
+                .toList();
+    }
+
+    private Map<String, Boolean> getInitialValues(TestCommand command, List<TestCommand> outstanding) {
+        return withValue(state.getValues(outstanding), command.device(), !command.isClose());
+    }
+
+    private static List<TestCommand> selectCommands(List<Permit> permits, Predicate<Permit> isSelected) {
+        return permits.stream().filter(isSelected).map(Permit::command).toList();
+    }
+}
