@@ -1,5 +1,6 @@
 package io.interlock.transport;
 
+import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 
 /** An open, framed connection. Call its methods on its event loop only. */
@@ -7,6 +8,11 @@ public interface Connection {
     /** Returns the identity that the peer's certificate proves, or null on a network without TLS. */
     @Nullable
     Identity getPeer();
+
+    /** Returns the peer's IP address. A connection without a socket is local. */
+    default InetAddress getRemoteAddress() {
+        return InetAddress.getLoopbackAddress();
+    }
 
     /**
      * Queues {@code payload}, which the caller must not change afterwards. Frames that one task queues are flushed

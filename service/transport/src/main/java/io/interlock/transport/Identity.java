@@ -13,6 +13,7 @@ public record Identity(Role role, String id) {
         REPLICA,
         GATEWAY,
         STATION,
+        SCADA,
         SIMULATOR;
 
         String getLabel() {

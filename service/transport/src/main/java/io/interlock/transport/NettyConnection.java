@@ -7,6 +7,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public @Nullable Identity getPeer() {
         return peer;
+    }
+
+    @Override
+    public InetAddress getRemoteAddress() {
+        return ((InetSocketAddress) channel.remoteAddress()).getAddress();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.interlock.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.interlock.core.InvalidInputException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The content of {@code cluster.json}, which {@code interlock up} writes for clients.
  *
  * @param caCertificate path of the PEM certificate to trust, if the URLs are HTTPS
+ * @param stationCertificates the TLS files of each external station that uses TLS
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterFile(
@@ -18,14 +20,22 @@ public record ClusterFile(
         String simulatorUrl,
         String simulatorToken,
         Map<String, User> users,
-        @Nullable String caCertificate) {
+        @Nullable String caCertificate,
+        List<String> shadowStations,
+        Map<String, StationCertificate> stationCertificates) {
     public static final String FILE_NAME = "cluster.json";
+
+    /** The account of the SCADA proxies. */
+    public static final String PROXY_USER = "scada";
 
     /** A replica process and the base URL of its HTTP API. */
     public record Replica(String id, String url, long pid) {}
 
-    /** A gateway process. */
-    public record Gateway(String id, long pid) {}
+    /** A gateway process, and the {@code host:port} of its SCADA proxy for each station that has one. */
+    public record Gateway(String id, long pid, Map<String, String> proxyAddresses) {}
+
+    /** The PEM files with which a station authenticates itself and the gateways. */
+    public record StationCertificate(Path certificate, Path privateKey, Path caCertificate) {}
 
     /** The credentials of a user. */
     public record User(String token) {}

@@ -84,7 +84,7 @@ public final class ClusterInitializer {
         Json.write(directory.getDeploymentFile(), deployment);
     }
 
-    private static void editConfiguration(Path file, Consumer<ObjectNode> editor) {
+    static void editConfiguration(Path file, Consumer<ObjectNode> editor) {
         ObjectNode configuration = Json.read(file, ObjectNode.class);
         editor.accept(configuration);
         Json.write(file, configuration);

@@ -1,9 +1,10 @@
 package io.interlock.deployment;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.client.ClusterFile;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.Deployment.Host;
-import io.interlock.gateway.GatewayConfiguration;
-import io.interlock.gateway.GatewayConfiguration.Iec104Station;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointListCsv;
 import io.interlock.iec104.pointlist.PointListGenerator;
@@ -11,64 +12,174 @@ import io.interlock.protocol.codec.FileAccess;
 import io.interlock.protocol.codec.Json;
 import io.interlock.simulator.SimulatorConfiguration;
 import io.interlock.simulator.SimulatorConfiguration.HostedStation;
+import io.interlock.transport.Addresses;
+import io.interlock.transport.Identity;
+import io.interlock.transport.PortAllocator;
+import io.interlock.transport.TlsFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Switches simulated stations to IEC 60870-5-104, and configures their gateways to dial them. */
-record Iec104Wiring(DeploymentDirectory directory, Deployment deployment, ModelDefinition model) {
+/** Configures the gateways to dial the simulated and the external IEC 60870-5-104 stations, and records the result. */
+final class Iec104Wiring {
     private static final Path POINT_LIST_FILE = Path.of("points.csv");
 
-    /** Returns {@code stations}, of which the first ones that have points listen on {@code ports}. */
-    List<HostedStation> convertStations(List<HostedStation> stations, String hostName, List<Integer> ports) {
+    private final DeploymentDirectory directory;
+    private final Deployment deployment;
+    private final ModelDefinition model;
+    private final Map<String, Map<String, String>> proxyAddressesByGateway = new HashMap<>();
+    private final Map<String, ClusterFile.StationCertificate> stationCertificates = new LinkedHashMap<>();
+    private final List<String> shadowStations = new ArrayList<>();
+
+    Iec104Wiring(DeploymentDirectory directory, Deployment deployment, ModelDefinition model) {
+        this.directory = directory;
+        this.deployment = deployment;
+        this.model = model;
+    }
+
+    /** Returns {@code stations} less the external ones. The first ones that have points listen on {@code ports}. */
+    List<HostedStation> convertStations(
+            List<HostedStation> stations, String hostName, List<Integer> ports, Iec104Options options) {
         PointList pointList = PointListGenerator.generatePointList(model);
         Iterator<Integer> remainingPorts = ports.iterator();
-        Map<String, List<Iec104Station>> stationsByGateway = new HashMap<>();
+        Map<String, List<ObjectNode>> stationsByGateway = new HashMap<>();
         List<HostedStation> converted = new ArrayList<>();
+        ExternalStations external = options.external();
         for (HostedStation station : stations) {
-            if (remainingPorts.hasNext() && pointList.stations().containsKey(station.id())) {
+            ObjectNode settings = external == null ? null : external.findStation(station.id());
+            if (settings != null) {
+                pointList.stations().remove(station.id());
+                recordCertificate(station.id(), settings);
+            } else if (remainingPorts.hasNext() && pointList.stations().containsKey(station.id())) {
                 String address = hostName + ":" + remainingPorts.next();
                 converted.add(new HostedStation(
                         station.id(), station.gateways(), new SimulatorConfiguration.Iec104(address, POINT_LIST_FILE)));
-                station.gateways()
-                        .forEach(gateway -> stationsByGateway
-                                .computeIfAbsent(gateway.id(), id -> new ArrayList<>())
-                                .add(Iec104Station.of(station.id(), address)));
+                settings = Json.getMapper()
+                        .createObjectNode()
+                        .put("station", station.id())
+                        .put("address", address);
             } else {
                 pointList.stations().remove(station.id());
                 converted.add(station);
+                continue;
+            }
+            completeSettings(station.id(), settings, options);
+            for (var gateway : station.gateways()) {
+                stationsByGateway
+                        .computeIfAbsent(gateway.id(), id -> new ArrayList<>())
+                        .add(settings.deepCopy());
             }
         }
-        if (!pointList.stations().isEmpty()) {
-            pointList.stations().values().forEach(PointListGenerator::addOverflowPoint);
-            byte[] table = PointListCsv.formatTable(pointList);
-            FileAccess.writeAtomically(directory.getFieldDirectory().resolve(POINT_LIST_FILE), table);
-            deployment
-                    .gateways()
-                    .forEach(gateway -> FileAccess.writeAtomically(
-                            directory.getGatewayFile(gateway).resolveSibling(POINT_LIST_FILE), table));
+        pointList.stations().values().forEach(PointListGenerator::addOverflowPoint);
+        if (external != null) {
+            pointList.stations().putAll(external.pointList().stations());
         }
-        deployment
-                .gateways()
-                .forEach(gateway -> updateGateway(gateway, stationsByGateway.getOrDefault(gateway.id(), List.of())));
+        writePointList(pointList);
+        for (Host gateway : deployment.gateways()) {
+            updateGateway(gateway, stationsByGateway.getOrDefault(gateway.id(), List.of()), options);
+        }
         return converted;
     }
 
-    private void updateGateway(Host gateway, List<Iec104Station> stations) {
-        Path file = directory.getGatewayFile(gateway);
-        GatewayConfiguration stored = Json.read(file, GatewayConfiguration.class);
-        Json.write(
-                file,
-                new GatewayConfiguration(
-                        stored.id(),
-                        ClusterInitializer.TLS_DIRECTORY,
-                        stored.stationAddress(),
-                        stored.replicas(),
-                        stored.metricsAddress(),
-                        stations.isEmpty() ? null : new GatewayConfiguration.Iec104(POINT_LIST_FILE, stations, null),
-                        stored.tuning()));
+    Map<String, String> getProxyAddresses(String gatewayId) {
+        return proxyAddressesByGateway.getOrDefault(gatewayId, Map.of());
+    }
+
+    Map<String, ClusterFile.StationCertificate> getStationCertificates() {
+        return stationCertificates;
+    }
+
+    List<String> getShadowStations() {
+        return shadowStations;
+    }
+
+    private void recordCertificate(String stationId, ObjectNode settings) {
+        if (!settings.path("plaintext").asBoolean()) {
+            TlsFiles files = TlsFiles.locate(
+                    directory
+                            .getFieldDirectory()
+                            .resolve(ClusterInitializer.TLS_DIRECTORY)
+                            .toAbsolutePath(),
+                    new Identity(Identity.Role.STATION, stationId));
+            stationCertificates.put(
+                    stationId,
+                    new ClusterFile.StationCertificate(files.certificate(), files.privateKey(), files.caCertificate()));
+        }
+    }
+
+    private void completeSettings(String stationId, ObjectNode settings, Iec104Options options) {
+        if (options.isShadow() && options.appliesTo(stationId)) {
+            settings.put("shadow", true);
+        }
+        if (settings.path("shadow").asBoolean()) {
+            shadowStations.add(stationId);
+        }
+    }
+
+    private void writePointList(PointList pointList) {
+        if (!pointList.stations().isEmpty()) {
+            byte[] table = PointListCsv.formatTable(pointList);
+            FileAccess.writeAtomically(directory.getFieldDirectory().resolve(POINT_LIST_FILE), table);
+            for (Host gateway : deployment.gateways()) {
+                FileAccess.writeAtomically(directory.getGatewayFile(gateway).resolveSibling(POINT_LIST_FILE), table);
+            }
+        }
+    }
+
+    private void updateGateway(Host gateway, List<ObjectNode> stations, Iec104Options options) {
+        ClusterInitializer.editConfiguration(directory.getGatewayFile(gateway), configuration -> {
+            JsonNode previousStations = configuration.path("iec104").path("stations");
+            configuration.remove("iec104");
+            if (!stations.isEmpty()) {
+                ObjectNode iec104 = configuration.putObject("iec104");
+                if (options.external() != null) {
+                    iec104.setAll(options.external().content());
+                }
+                iec104.put("pointList", POINT_LIST_FILE.toString())
+                        .putArray("stations")
+                        .addAll(stations);
+                addProxies(gateway, iec104, previousStations, options);
+            }
+        });
+    }
+
+    private void addProxies(Host gateway, ObjectNode iec104, JsonNode previousStations, Iec104Options options) {
+        PortAllocator ports = options.proxyPorts();
+        if (ports == null) {
+            return;
+        }
+        iec104.putObject("proxy")
+                .put("user", ClusterFile.PROXY_USER)
+                .put("plaintext", true)
+                .putArray("allowedClients")
+                .add(gateway.hostName());
+        Map<String, String> addresses = new LinkedHashMap<>();
+        for (JsonNode station : iec104.path("stations")) {
+            String stationId = station.path("station").asText();
+            if (options.appliesTo(stationId)) {
+                String address = gateway.formatAddress(reserveProxyPort(stationId, previousStations, ports));
+                ((ObjectNode) station).put("proxyAddress", address);
+                addresses.put(stationId, address);
+            }
+        }
+        proxyAddressesByGateway.put(gateway.id(), addresses);
+    }
+
+    /** Prefers the port of the previous run, which the SCADA still dials. */
+    private static int reserveProxyPort(String stationId, JsonNode previousStations, PortAllocator ports) {
+        for (JsonNode station : previousStations) {
+            if (station.path("station").asText().equals(stationId) && station.hasNonNull("proxyAddress")) {
+                int port =
+                        Addresses.parse(station.path("proxyAddress").asText()).getPort();
+                if (ports.tryReservePorts(port, 1)) {
+                    return port;
+                }
+            }
+        }
+        return ports.allocatePorts(1);
     }
 }

@@ -1,5 +1,6 @@
 package io.interlock.deployment;
 
+import io.interlock.client.ClusterFile;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.Tokens;
@@ -22,13 +23,16 @@ public final class InitialUsers {
     /** The content of {@code tokens.json}: the generated tokens by user name, and the simulator's. */
     record TokenFile(Map<String, String> users, String simulator) {}
 
-    /** Adds {@code operator1} to {@code operator60}, two supervisors, and {@code admin1} and {@code admin2} unless they exist. */
+    /** Adds {@code operator1} to {@code operator60}, two supervisors, and {@code scada}, {@code admin1} and {@code admin2} unless they exist. */
     public InitialUsers addSimulationUsers() {
         for (int number = 1; number <= SIMULATION_OPERATOR_COUNT; number++) {
             addUser("operator" + number, Role.OPERATOR);
         }
         addUser("supervisor1", Role.SUPERVISOR);
         addUser("supervisor2", Role.SUPERVISOR);
+        if (!accounts.containsKey(ClusterFile.PROXY_USER)) {
+            addUser(ClusterFile.PROXY_USER, Role.OPERATOR);
+        }
         for (String name : List.of("admin1", "admin2")) {
             if (!accounts.containsKey(name)) {
                 addUser(name, Role.ADMINISTRATOR);

@@ -7,6 +7,8 @@ import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.server.warmup.ProcessWarmUp;
 import io.interlock.transport.PortAllocator;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -29,6 +31,7 @@ public final class LocalCluster implements AutoCloseable {
     private final PortAllocator ports;
     private final DirectoryLock lock;
     private final SimulatedField field;
+    private final Iec104Options iec104;
     private final Map<String, ChildProcess> processes = new LinkedHashMap<>();
     private final List<String> jvmOptions;
     private boolean isClosed;
@@ -39,6 +42,15 @@ public final class LocalCluster implements AutoCloseable {
         this.ports = ports;
         directory = new DeploymentDirectory(options.directory);
         ModelDefinition model = ModelFiles.read(options.modelFile);
+        if ((options.isShadow || options.hasScadaProxy)
+                && options.iec104File == null
+                && options.iec104StationCount == 0) {
+            throw new InvalidInputException("--scada-proxy and --shadow need --iec104-config or --iec104-stations");
+        }
+        iec104 = new Iec104Options(
+                options.iec104File == null ? null : ExternalStations.readFile(options.iec104File, model),
+                options.isShadow,
+                options.hasScadaProxy ? ports : null);
         boolean usesOptimizingCompiler = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_OPTIMIZATION
                 && model.switches().size() >= MIN_SWITCHES_FOR_OPTIMIZATION;
         jvmOptions = usesOptimizingCompiler ? List.of() : FAST_START_OPTIONS;
@@ -56,13 +68,13 @@ public final class LocalCluster implements AutoCloseable {
         lock.acquireLock();
         deleteClusterFile();
         field = new SimulatedField(directory, deployment, model);
-        Map<String, Path> simulatorFiles = field.writeConfigurations(fieldSettings);
+        Map<String, Path> simulatorFiles = field.writeConfigurations(fieldSettings, iec104);
         deployment.replicas().forEach(host -> startChild(host.id(), "replica", directory.getReplicaFile(host)));
         deployment.gateways().forEach(host -> startChild(host.id(), "gateway", directory.getGatewayFile(host)));
         simulatorFiles.forEach((name, file) -> startChild(name, "simulate", file));
     }
 
-    /** Returns once every replica is ready, all stations are fresh and {@code cluster.json} is written. */
+    /** Returns once every replica is ready, all simulated stations are fresh and {@code cluster.json} is written. */
     public static LocalCluster start(LocalClusterOptions options) {
         PortAllocator ports = new PortAllocator();
         DirectoryLock lock = new DirectoryLock(options.directory);
@@ -75,6 +87,7 @@ public final class LocalCluster implements AutoCloseable {
             cleanup = cluster::close;
             Runtime.getRuntime().addShutdownHook(new Thread(cleanup, "cluster-shutdown"));
             cluster.getClusterFile().replicas().forEach(replica -> cluster.waitUntilReady(replica.id()));
+            cluster.directory.readDeployment().gateways().forEach(cluster::waitUntilListening);
             Json.writeSecret(options.directory.resolve(ClusterFile.FILE_NAME), cluster.getClusterFile());
             return cluster;
         } catch (RuntimeException e) {
@@ -93,9 +106,28 @@ public final class LocalCluster implements AutoCloseable {
                         jvmOptions));
     }
 
-    /** Waits until replica {@code replicaId} is ready and sees all stations fresh. Fails if a process exits meanwhile. */
+    /** Waits until replica {@code replicaId} is ready and sees all simulated stations fresh. Fails if a process exits meanwhile. */
     public void waitUntilReady(String replicaId) {
-        ReplicaReadiness.waitUntilReady(getClusterFile(), replicaId, () -> processes.forEach(LocalCluster::checkAlive));
+        ReplicaReadiness.waitUntilReady(
+                getClusterFile(),
+                replicaId,
+                iec104.getExternalStations(),
+                () -> processes.forEach(LocalCluster::checkAlive));
+    }
+
+    /** A gateway binds its metrics address last, after those of its SCADA proxies. */
+    private void waitUntilListening(Deployment.Host gateway) {
+        ReplicaReadiness.waitUntilResolved(
+                gateway.id(),
+                () -> {
+                    try {
+                        new Socket(gateway.hostName(), gateway.basePort()).close();
+                        return "";
+                    } catch (IOException e) {
+                        return e.toString();
+                    }
+                },
+                () -> processes.forEach(LocalCluster::checkAlive));
     }
 
     private static void checkAlive(String name, ChildProcess process) {

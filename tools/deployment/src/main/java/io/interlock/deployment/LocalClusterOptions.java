@@ -25,6 +25,11 @@ public final class LocalClusterOptions {
     int iec104StationCount;
     boolean isManualField;
     boolean isHttps;
+    boolean isShadow;
+    boolean hasScadaProxy;
+
+    @Nullable
+    Path iec104File;
 
     private LocalClusterOptions(Path modelFile, Path directory) {
         this.modelFile = modelFile;
@@ -68,6 +73,22 @@ public final class LocalClusterOptions {
     /** Makes the first {@code count} stations of the model use IEC 104. */
     public LocalClusterOptions withIec104Stations(int count) {
         iec104StationCount = count;
+        return this;
+    }
+
+    /** Makes the stations in {@code file}, a gateway's {@code iec104} object, external. */
+    public LocalClusterOptions withIec104Configuration(@Nullable Path file) {
+        iec104File = file;
+        return this;
+    }
+
+    public LocalClusterOptions withScadaProxy(boolean isEnabled) {
+        hasScadaProxy = isEnabled;
+        return this;
+    }
+
+    public LocalClusterOptions withShadow(boolean isEnabled) {
+        isShadow = isEnabled;
         return this;
     }
 

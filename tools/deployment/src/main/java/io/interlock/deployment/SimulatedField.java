@@ -41,12 +41,14 @@ public final class SimulatedField {
     private final Deployment deployment;
     private final ModelDefinition model;
     private final Host simulator;
+    private final Iec104Wiring wiring;
     private final InitialUsers.TokenFile tokens;
 
     public SimulatedField(DeploymentDirectory directory, Deployment deployment, ModelDefinition model) {
         this.directory = directory;
         this.deployment = deployment;
         this.model = model;
+        wiring = new Iec104Wiring(directory, deployment, model);
         simulator = Objects.requireNonNull(deployment.simulator());
         tokens = Json.read(directory.getTokenFile(), InitialUsers.TokenFile.class);
     }
@@ -65,8 +67,18 @@ public final class SimulatedField {
 
     /** Returns the configuration file of each simulator process, by process name. */
     public Map<String, Path> writeConfigurations(Settings settings) {
-        List<HostedStation> stations = new Iec104Wiring(directory, deployment, model)
-                .convertStations(assignGateways(deployment, model), simulator.hostName(), settings.iec104Ports());
+        return writeConfigurations(settings, Iec104Options.DEFAULT);
+    }
+
+    /** As {@link #writeConfigurations(Settings)}, with external stations, shadow mode or SCADA proxies. */
+    public Map<String, Path> writeConfigurations(Settings settings, Iec104Options iec104) {
+        if (iec104.proxyPorts() != null && !tokens.users().containsKey(ClusterFile.PROXY_USER)) {
+            throw new InvalidInputException(
+                    "the cluster in %s was created without the user \"%s\", which --scada-proxy needs; use a new directory"
+                            .formatted(directory.root(), ClusterFile.PROXY_USER));
+        }
+        List<HostedStation> stations = wiring.convertStations(
+                assignGateways(deployment, model), simulator.hostName(), settings.iec104Ports(), iec104);
         var grid = new SimulatorConfiguration.Grid(
                 directory.getModelFile().getFileName(),
                 Path.of("field.state"),
@@ -114,7 +126,8 @@ public final class SimulatedField {
                                 host.id(), deployment.getUrl(host), pidLookup.applyAsLong(host.id())))
                         .toList(),
                 deployment.gateways().stream()
-                        .map(host -> new ClusterFile.Gateway(host.id(), pidLookup.applyAsLong(host.id())))
+                        .map(host -> new ClusterFile.Gateway(
+                                host.id(), pidLookup.applyAsLong(host.id()), wiring.getProxyAddresses(host.id())))
                         .toList(),
                 (simulator.isLoopback() ? "http://" : "https://") + simulator.getHttpAddress(),
                 tokens.simulator(),
@@ -125,6 +138,8 @@ public final class SimulatedField {
                                 .resolve(CertificateIssuer.CERTIFICATE_FILE_NAME)
                                 .toAbsolutePath()
                                 .toString()
-                        : null);
+                        : null,
+                wiring.getShadowStations(),
+                wiring.getStationCertificates());
     }
 }

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** A small cluster and its simulated field in this JVM, with real sockets, TLS and files, to train an {@link AotCache}. */
 public final class SingleProcessCluster implements AutoCloseable {
@@ -61,7 +62,7 @@ public final class SingleProcessCluster implements AutoCloseable {
         simulators = simulatorFiles.values().stream()
                 .map(file -> SimulatorProcess.start(Json.read(file, SimulatorConfiguration.class)))
                 .toList();
-        replicas.keySet().forEach(id -> ReplicaReadiness.waitUntilReady(clusterFile, id, () -> {}));
+        replicas.keySet().forEach(id -> ReplicaReadiness.waitUntilReady(clusterFile, id, Set.of(), () -> {}));
     }
 
     public ClusterFile getClusterFile() {

@@ -14,12 +14,15 @@ import picocli.CommandLine.Parameters;
 
 /** {@code interlock certificate}. */
 @AutoService(Subcommand.class)
-@Command(name = "certificate", description = "Issue or renew the certificate of a replica, gateway or station.")
+@Command(name = "certificate", description = "Issue or renew the certificate of a replica, gateway, station or SCADA.")
 public final class CertificateCommand implements Subcommand {
     @Parameters(index = "0", paramLabel = "ROLE", description = "One of ${COMPLETION-CANDIDATES}.")
     Identity.Role role;
 
-    @Parameters(index = "1", paramLabel = "ID", description = "The replica, gateway or station id.")
+    @Parameters(
+            index = "1",
+            paramLabel = "ID",
+            description = "The replica, gateway or station id, or the SCADA's user name.")
     String id;
 
     @Option(

@@ -5,6 +5,7 @@ import io.interlock.cli.Subcommand;
 import io.interlock.client.ClusterFile;
 import io.interlock.deployment.LocalCluster;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,6 +35,22 @@ public final class UpCommand implements Subcommand {
             description = "Positions and voltages change only through the simulator's control API.")
     boolean isManualField;
 
+    @Option(
+            names = "--iec104-config",
+            paramLabel = "FILE",
+            description = "A gateway's iec104 object. Its stations are external: dialed, not simulated or awaited.")
+    @Nullable
+    Path iec104File;
+
+    @Option(
+            names = "--scada-proxy",
+            description = "Give each external station, or without any each simulated IEC 104 station, a plaintext"
+                    + " loopback SCADA proxy on its gateways.")
+    boolean hasScadaProxy;
+
+    @Option(names = "--shadow", description = "Only observe those stations, and send them no command.")
+    boolean isShadow;
+
     @Mixin
     LocalClusterMixin cluster = new LocalClusterMixin();
 
@@ -41,11 +58,15 @@ public final class UpCommand implements Subcommand {
     public Integer call() throws InterruptedException {
         try (LocalCluster running = LocalCluster.start(cluster.createOptions(modelFile, directory)
                 .withUpdateRate(updateRate)
+                .withIec104Configuration(iec104File)
+                .withScadaProxy(hasScadaProxy)
+                .withShadow(isShadow)
                 .withManualField(isManualField))) {
             System.out.println("The cluster is ready. Press Ctrl-C to stop it.");
             System.out.println("Console and API: "
                     + String.join(" ", running.getClusterFile().getReplicaUrls()));
-            System.out.println("Tokens: " + directory.resolve(ClusterFile.FILE_NAME));
+            System.out.println((hasScadaProxy ? "Tokens and proxy addresses: " : "Tokens: ")
+                    + directory.resolve(ClusterFile.FILE_NAME));
             Thread.currentThread().join();
         }
         return 0;

@@ -1,0 +1,46 @@
+package io.interlock.deployment;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.gateway.GatewayConfiguration;
+import io.interlock.iec104.pointlist.PointList;
+import io.interlock.iec104.pointlist.PointListCsv;
+import io.interlock.protocol.codec.Json;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The IEC 104 stations of {@code up --iec104-config}, which are not simulated.
+ *
+ * @param content the gateways' {@code iec104} object as the user wrote it
+ */
+public record ExternalStations(ObjectNode content, PointList pointList) {
+    /** Reads and validates {@code file} and its point list. */
+    static ExternalStations readFile(Path file, ModelDefinition model) {
+        var configuration = Json.read(file, GatewayConfiguration.Iec104.class);
+        PointList allRows = PointListCsv.readFile(configuration.pointList());
+        PointList pointList = new PointList(new LinkedHashMap<>());
+        for (var station : configuration.stations()) {
+            String id = station.station();
+            if (model.stations().stream().noneMatch(modeled -> modeled.id().equals(id))) {
+                throw new InvalidInputException(file + ": station '" + id + "' is not in the model");
+            }
+            pointList.stations().put(id, allRows.getStation(id));
+        }
+        return new ExternalStations(Json.read(file, ObjectNode.class), pointList);
+    }
+
+    /** Returns a copy of the settings of {@code stationId}, or null if the station is not external. */
+    @Nullable
+    ObjectNode findStation(String stationId) {
+        for (JsonNode station : content.path("stations")) {
+            if (station.path("station").asText().equals(stationId)) {
+                return station.deepCopy();
+            }
+        }
+        return null;
+    }
+}
