@@ -9,6 +9,7 @@
 
   <modules>
     <module>decision/model</module>
+    <module>decision/kernel</module>
     <module>decision/prover</module>
     <module>decision/state</module>
     <module>decision/planning</module>

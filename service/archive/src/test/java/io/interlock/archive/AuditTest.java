@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.archive.audit.AuditReport;
 import io.interlock.archive.store.MemoryStore;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.state.log.LogEntry;
-import io.interlock.core.topology.Reading;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.Json;
 import java.time.Duration;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
 import io.interlock.transport.simulation.SimulatedWorld;

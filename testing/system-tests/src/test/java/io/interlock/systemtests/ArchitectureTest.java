@@ -64,7 +64,10 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(
-                        "io.interlock.core.rules..", "io.interlock.core.topology..", "io.interlock.core.state..")
+                        "io.interlock.core.kernel..",
+                        "io.interlock.core.rules..",
+                        "io.interlock.core.topology..",
+                        "io.interlock.core.state..")
                 .check(CLASSES);
     }
 

@@ -2,9 +2,9 @@ package io.interlock.deployment;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.deployment.Deployment.Host;
 import io.interlock.gateway.GatewayConfiguration;
 import io.interlock.protocol.codec.Json;

@@ -1,8 +1,8 @@
 package io.interlock.deployment;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.deployment.Deployment.Host;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;

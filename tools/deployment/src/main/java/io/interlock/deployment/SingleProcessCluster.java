@@ -2,8 +2,8 @@ package io.interlock.deployment;
 
 import io.interlock.client.ClusterFile;
 import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.deployment.Deployment.Host;
 import io.interlock.gateway.GatewayConfiguration;
 import io.interlock.gateway.GatewayProcess;

@@ -1,8 +1,8 @@
 package io.interlock.core.schedule;
 
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.rules.ReasonCode;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.interlock.core.schedule;
 
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;

@@ -1,11 +1,11 @@
 package io.interlock.core.schedule;
 
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.topology.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

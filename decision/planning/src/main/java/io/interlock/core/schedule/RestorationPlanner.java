@@ -1,8 +1,8 @@
 package io.interlock.core.schedule;
 
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.rules.ReasonCode;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;

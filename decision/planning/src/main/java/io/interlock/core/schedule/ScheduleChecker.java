@@ -2,9 +2,9 @@ package io.interlock.core.schedule;
 
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.topology.Command;
 import java.util.ArrayList;
 import java.util.List;
 

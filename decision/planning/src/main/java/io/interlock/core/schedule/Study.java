@@ -1,10 +1,10 @@
 package io.interlock.core.schedule;
 
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.SafetyChecker;
-import io.interlock.core.topology.Command;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,8 +1,8 @@
 package io.interlock.core.schedule;
 
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import java.util.BitSet;
 import java.util.stream.IntStream;

@@ -5,15 +5,15 @@ import static io.interlock.core.model.Action.OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.state.StateSnapshot;
 import io.interlock.core.state.TestInterlock;
 import io.interlock.core.telemetry.PointValue;
-import io.interlock.core.topology.Reading;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

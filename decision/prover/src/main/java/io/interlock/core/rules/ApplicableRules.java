@@ -1,5 +1,6 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.rules.condition.Movement;
 import java.util.ArrayList;

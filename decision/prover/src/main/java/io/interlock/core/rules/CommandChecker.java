@@ -1,5 +1,10 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.ConflictFinder.PermitConflict;
@@ -8,12 +13,10 @@ import io.interlock.core.rules.condition.Frame;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.rules.condition.WitnessSearch;
 import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.Command;
 import io.interlock.core.topology.Features;
 import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.Preview;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.SectionSet;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;

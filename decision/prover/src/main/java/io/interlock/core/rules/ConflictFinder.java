@@ -3,6 +3,9 @@ package io.interlock.core.rules;
 import static io.interlock.core.rules.condition.Condition.allOf;
 import static io.interlock.core.rules.condition.Condition.not;
 
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.rules.condition.Witness;

@@ -1,5 +1,6 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Witness;
 import io.interlock.core.rules.condition.WitnessSearch;

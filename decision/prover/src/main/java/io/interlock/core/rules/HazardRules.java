@@ -12,6 +12,7 @@ import static io.interlock.core.topology.Features.REPORTED_EARTH;
 import static io.interlock.core.topology.Features.SOURCE;
 import static io.interlock.core.topology.Features.VOLTAGE;
 
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Frame;

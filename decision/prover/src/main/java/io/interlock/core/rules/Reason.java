@@ -1,7 +1,9 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.Reading;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,7 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.ConflictFinder.PermitConflict;
 import io.interlock.core.rules.EvidencePath.Evidence;

@@ -1,5 +1,7 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.kernel.rules.ReasonCode;
+
 /** The last clause of a refusal: what the operator can do about its cause. It is advice; each further command is checked. */
 public final class Remedies {
     private Remedies() {}

@@ -5,6 +5,7 @@ import static io.interlock.core.topology.Features.LOAD;
 import static io.interlock.core.topology.Features.SOURCE;
 import static io.interlock.core.topology.Features.VOLTAGE;
 
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.View;

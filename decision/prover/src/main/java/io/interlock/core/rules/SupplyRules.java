@@ -8,6 +8,8 @@ import static io.interlock.core.topology.Features.LOAD;
 import static io.interlock.core.topology.Features.SOURCE;
 import static io.interlock.core.topology.Features.VOLTAGE;
 
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Frame;
 import io.interlock.core.rules.condition.Movement;
@@ -15,7 +17,6 @@ import io.interlock.core.rules.condition.WitnessSearch;
 import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.View;
 import io.interlock.core.topology.search.ContractedGraph;
 import io.interlock.core.topology.search.NodeSearch;

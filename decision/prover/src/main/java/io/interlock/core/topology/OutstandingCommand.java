@@ -1,5 +1,7 @@
 package io.interlock.core.topology;
 
+import io.interlock.core.kernel.network.Command;
+
 /**
  * The command of an outstanding permit. Its device may have moved or not.
  *

@@ -1,5 +1,6 @@
 package io.interlock.core.topology;
 
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;

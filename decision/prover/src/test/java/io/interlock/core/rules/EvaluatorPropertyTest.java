@@ -2,6 +2,8 @@ package io.interlock.core.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.oracle.Oracle;
 import io.interlock.core.rules.oracle.RandomScenario;

@@ -2,14 +2,15 @@ package io.interlock.core.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.rules.condition.WitnessSearch;
 import io.interlock.core.rules.oracle.RandomScenario;
-import io.interlock.core.topology.Command;
 import io.interlock.core.topology.OutstandingCommand;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.search.WhatIf;
 import it.unimi.dsi.fastutil.ints.IntList;

@@ -5,13 +5,15 @@ import static io.interlock.core.rules.oracle.TestCommand.openDevice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.oracle.Scenario;
 import io.interlock.core.rules.oracle.TestCommand;
-import io.interlock.core.topology.Command;
 import io.interlock.core.topology.OutstandingCommand;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,5 +1,6 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.rules.oracle.Oracle;
 import io.interlock.core.rules.oracle.Scenario;
 import io.interlock.core.rules.oracle.TestCommand;

@@ -3,6 +3,7 @@ package io.interlock.core.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;

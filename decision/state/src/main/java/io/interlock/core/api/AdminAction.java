@@ -2,9 +2,9 @@ package io.interlock.core.api;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.interlock.core.rules.ReasonCode;
-import io.interlock.core.rules.RuleMode;
-import io.interlock.core.rules.RuleModes;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package io.interlock.core.modelreview;
 
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.ModelDefinition.Load;
@@ -8,7 +9,6 @@ import io.interlock.core.model.ModelWarning;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.topology.Coloring;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import java.util.ArrayList;
 import java.util.List;

@@ -9,9 +9,9 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.User;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.rules.RuleMode;
-import io.interlock.core.rules.RuleModes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

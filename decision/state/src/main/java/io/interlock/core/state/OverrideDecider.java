@@ -6,8 +6,8 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.User;
+import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.RuleMode;
 import java.util.HashSet;
 import java.util.List;
 

@@ -8,10 +8,10 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.User;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.TrackedPermit;
-import io.interlock.core.topology.Reading;
 import java.util.ArrayList;
 import java.util.List;
 

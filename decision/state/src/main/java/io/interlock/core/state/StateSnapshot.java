@@ -2,7 +2,7 @@ package io.interlock.core.state;
 
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.User;
-import io.interlock.core.rules.RuleModes;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.state.table.NetworkTables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

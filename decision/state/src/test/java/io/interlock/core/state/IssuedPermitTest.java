@@ -19,10 +19,10 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.ReasonCode;
-import io.interlock.core.rules.RuleMode;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.core.telemetry.PointValue;
 import org.junit.jupiter.api.Test;
 

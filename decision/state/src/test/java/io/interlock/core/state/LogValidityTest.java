@@ -15,13 +15,13 @@ import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.TagKind;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.TelemetryBatch;
-import io.interlock.core.topology.Reading;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

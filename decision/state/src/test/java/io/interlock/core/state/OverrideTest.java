@@ -13,8 +13,8 @@ import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
-import io.interlock.core.rules.ReasonCode;
-import io.interlock.core.rules.RuleMode;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.telemetry.PointValue;
 import org.junit.jupiter.api.Test;
 

@@ -9,9 +9,9 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Rejection;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.ReasonCode;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** The network and the assertions that the state machine's tests share. */

@@ -15,8 +15,8 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Position;
-import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.telemetry.PointValue;
 import org.junit.jupiter.api.Test;
 

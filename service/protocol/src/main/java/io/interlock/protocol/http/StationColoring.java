@@ -3,7 +3,7 @@ package io.interlock.protocol.http;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Tag;
-import io.interlock.core.topology.Reading;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.topology.SectionColor;
 import java.util.List;
 import java.util.Map;

@@ -3,10 +3,10 @@ package io.interlock.replica.commit;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.topology.Command;
 import io.interlock.replica.CommitListener;
 import io.interlock.transport.EventLoop;
 import java.util.SplittableRandom;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.ArchiveLookup;
 import io.interlock.core.state.Decider;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.LogEntry;
-import io.interlock.core.topology.Reading;
 import io.interlock.replica.ReplicaMetrics;
 import io.interlock.transport.simulation.SimulatedWorld;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

@@ -2,10 +2,10 @@ package io.interlock.replica.commit;
 
 import io.interlock.core.api.Role;
 import io.interlock.core.api.User;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.log.EntryContent;

@@ -1,7 +1,7 @@
 package io.interlock.server.process;
 
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.commit.ReplicaSnapshot;

@@ -1,11 +1,11 @@
 package io.interlock.benchmarks.check;
 
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.topology.PointState;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;
 import io.interlock.core.topology.search.NodeSearch;

@@ -1,17 +1,17 @@
 package io.interlock.benchmarks.check;
 
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.CommandChecker;
 import io.interlock.core.rules.ReadingAges;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.core.rules.Verdict;
-import io.interlock.core.topology.Command;
 import io.interlock.core.topology.Features;
 import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;
 import io.interlock.core.topology.search.WhatIf;

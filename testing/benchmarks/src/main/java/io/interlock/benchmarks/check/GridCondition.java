@@ -1,8 +1,8 @@
 package io.interlock.benchmarks.check;
 
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;

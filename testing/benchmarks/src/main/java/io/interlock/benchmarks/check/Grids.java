@@ -1,12 +1,12 @@
 package io.interlock.benchmarks.check;
 
 import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.topology.Coloring;
-import io.interlock.core.topology.Command;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.protocol.codec.ModelFiles;
 import java.nio.file.Path;

@@ -1,14 +1,14 @@
 package io.interlock.benchmarks.check;
 
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.CommandChecker;
 import io.interlock.core.rules.ReadingAges;
 import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.ReasonCode;
-import io.interlock.core.rules.RuleModes;
-import io.interlock.core.topology.Command;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import java.util.List;
 import java.util.Locale;

@@ -1,9 +1,9 @@
 package io.interlock.benchmarks.connectivity;
 
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.topology.Certainty;
 import io.interlock.core.topology.Overlay;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;
 import io.interlock.core.topology.search.Avoidance;

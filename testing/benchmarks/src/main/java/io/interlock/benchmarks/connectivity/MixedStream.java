@@ -1,10 +1,10 @@
 package io.interlock.benchmarks.connectivity;
 
 import io.interlock.benchmarks.check.SkewedDevices;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import java.util.Random;
 import java.util.stream.IntStream;

@@ -3,8 +3,8 @@ package io.interlock.benchmarks.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.core.state.ArchiveLookup;
 import io.interlock.core.state.Decider;
 import io.interlock.core.state.InterlockState;

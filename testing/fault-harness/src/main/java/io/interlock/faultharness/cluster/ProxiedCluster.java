@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.deployment.AotCache;
 import io.interlock.deployment.CertificateIssuer;
 import io.interlock.deployment.ChildProcess;

@@ -12,11 +12,11 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
 import io.interlock.core.schedule.ScheduleStep;
 import io.interlock.core.state.log.PermitRecord.Delivery;
-import io.interlock.core.topology.Reading;
 import java.util.Optional;
 import java.util.UUID;
 

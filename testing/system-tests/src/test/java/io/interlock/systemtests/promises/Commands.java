@@ -7,9 +7,9 @@ import io.interlock.client.Session;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.WhatIfRequest;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.ReasonCode;
 
 /** Steps and assertions that the promise tests share. */
 final class Commands {

@@ -14,7 +14,7 @@ import io.interlock.client.Session;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Request;
-import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.TestCluster;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package io.interlock.systemtests.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.Resource;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.topology.Reading;
 import io.interlock.simulator.recording.FieldEvent;
 import java.util.Map;
 import java.util.Objects;

@@ -4,9 +4,9 @@ import static io.interlock.core.model.Position.CLOSED;
 import static io.interlock.core.model.Position.OPEN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.gateway.Gateway;
 import io.interlock.gateway.GatewayConfiguration;
 import io.interlock.protocol.simulator.ControlMessages;

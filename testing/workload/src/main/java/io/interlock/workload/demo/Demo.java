@@ -15,7 +15,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.rules.ReasonCode;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.protocol.simulator.ControlMessages.Settings;
 import io.interlock.protocol.simulator.ControlMessages.StationUpdate;
 import io.interlock.workload.SimulatorClient;

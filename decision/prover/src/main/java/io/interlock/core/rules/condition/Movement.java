@@ -1,10 +1,10 @@
 package io.interlock.core.rules.condition;
 
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.topology.Command;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.View;
 import it.unimi.dsi.fastutil.ints.IntList;

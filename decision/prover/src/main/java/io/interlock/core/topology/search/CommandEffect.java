@@ -1,16 +1,16 @@
 package io.interlock.core.topology.search;
 
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.topology.Certainty;
 import io.interlock.core.topology.ColorChange;
 import io.interlock.core.topology.ColorEvidence;
 import io.interlock.core.topology.Coloring;
-import io.interlock.core.topology.Command;
 import io.interlock.core.topology.Features;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.Preview;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.SectionSet;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;

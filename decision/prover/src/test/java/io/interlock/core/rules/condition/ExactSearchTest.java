@@ -2,13 +2,13 @@ package io.interlock.core.rules.condition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.oracle.RandomScenario;
 import io.interlock.core.topology.Features;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;
 import io.interlock.core.topology.search.WhatIf;

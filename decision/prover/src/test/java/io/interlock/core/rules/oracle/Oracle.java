@@ -1,9 +1,9 @@
 package io.interlock.core.rules.oracle;
 
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.ModelDefinition.Node;
 import io.interlock.core.model.ModelDefinition.VoltageSensor;
-import io.interlock.core.rules.ReasonCode;
-import io.interlock.core.rules.RuleMode;
 import io.interlock.core.rules.oracle.OracleNetwork.Scope;
 import io.interlock.core.rules.oracle.OracleNetwork.World;
 import io.interlock.core.topology.Certainty;

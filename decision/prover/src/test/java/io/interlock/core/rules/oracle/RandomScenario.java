@@ -1,11 +1,11 @@
 package io.interlock.core.rules.oracle;
 
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.rules.ReasonCode;
-import io.interlock.core.rules.RuleMode;
-import io.interlock.core.topology.Reading;
 import java.util.List;
 import java.util.SplittableRandom;
 

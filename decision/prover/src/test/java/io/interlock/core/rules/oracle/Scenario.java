@@ -1,16 +1,16 @@
 package io.interlock.core.rules.oracle;
 
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.rules.CommandChecker;
 import io.interlock.core.rules.ReadingAges;
-import io.interlock.core.rules.ReasonCode;
-import io.interlock.core.rules.RuleMode;
-import io.interlock.core.rules.RuleModes;
 import io.interlock.core.rules.Verdict;
 import io.interlock.core.topology.OutstandingCommand;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import java.util.ArrayList;
 import java.util.EnumMap;

@@ -1,8 +1,8 @@
 package io.interlock.core.rules.oracle;
 
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.topology.Command;
 
 /** A command that names its device by id. */
 public record TestCommand(String device, boolean isClose, boolean synchronize) {

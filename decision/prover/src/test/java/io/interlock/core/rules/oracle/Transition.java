@@ -1,11 +1,11 @@
 package io.interlock.core.rules.oracle;
 
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.rules.ReasonCode;
 import io.interlock.core.rules.oracle.OracleNetwork.Edge;
 import io.interlock.core.rules.oracle.OracleNetwork.Scope;
 import io.interlock.core.rules.oracle.OracleNetwork.World;
-import io.interlock.core.topology.Reading;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiPredicate;

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.User;
-import io.interlock.core.rules.RuleModes;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.telemetry.StationReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

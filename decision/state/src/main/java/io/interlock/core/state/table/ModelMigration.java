@@ -1,9 +1,9 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.TopologyState;
 import java.util.Arrays;
 

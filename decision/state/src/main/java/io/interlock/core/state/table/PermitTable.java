@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.StationReport.CommandReport;
-import io.interlock.core.topology.Command;
 import io.interlock.core.topology.OutstandingCommand;
-import io.interlock.core.topology.Reading;
 import io.interlock.core.topology.SectionSet;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

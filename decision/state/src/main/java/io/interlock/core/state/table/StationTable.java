@@ -2,10 +2,10 @@ package io.interlock.core.state.table;
 
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.StationLink.Status;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.telemetry.StationReport.Watermark;
-import io.interlock.core.topology.Reading;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.telemetry.PointValue;
@@ -7,7 +8,6 @@ import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.StationReport.CommandReport;
 import io.interlock.core.telemetry.StationReport.PointChange;
 import io.interlock.core.telemetry.StationReport.Snapshot;
-import io.interlock.core.topology.Reading;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -11,7 +11,7 @@ import io.interlock.core.api.Role;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.User;
-import io.interlock.core.rules.RuleModes;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.state.InterlockState;
 import io.interlock.server.http.routing.Route;
 import io.interlock.server.http.routing.Route.Access;

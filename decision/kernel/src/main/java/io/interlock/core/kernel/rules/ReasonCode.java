@@ -1,4 +1,4 @@
-package io.interlock.core.rules;
+package io.interlock.core.kernel.rules;
 
 import java.util.Arrays;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.interlock.core.topology;
+package io.interlock.core.kernel.network;
 
 /** The effective reading of a point: a known value, or the cause for which it is unknown. */
 public enum Reading {

@@ -1,4 +1,4 @@
-package io.interlock.core.rules;
+package io.interlock.core.kernel.rules;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.GridModel;
@@ -51,7 +51,7 @@ public record RuleModes(
                         .getOrDefault(rule, mode);
     }
 
-    RuleMode getStationMode(ReasonCode rule, GridModel model, int station) {
+    public RuleMode getStationMode(ReasonCode rule, GridModel model, int station) {
         RuleMode mode = modes.getOrDefault(rule, rule.getDefaultMode());
         return stations.isEmpty()
                 ? mode
@@ -60,7 +60,7 @@ public record RuleModes(
     }
 
     /** Returns false only if {@code rule} is checked for no device. */
-    boolean isCheckedAnywhere(ReasonCode rule) {
+    public boolean isCheckedAnywhere(ReasonCode rule) {
         return modes.getOrDefault(rule, rule.getDefaultMode()) != RuleMode.DO_NOT_CHECK
                 || isCheckedInScopes(rule, stations)
                 || isCheckedInScopes(rule, devices);

@@ -1,4 +1,4 @@
-package io.interlock.core.rules;
+package io.interlock.core.kernel.rules;
 
 /** How a violation of a rule is treated. */
 public enum RuleMode {

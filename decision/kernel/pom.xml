@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.interlock</groupId>
+    <artifactId>interlock-parent</artifactId>
+    <version>${revision}</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>interlock-kernel</artifactId>
+  <description>The code that is trusted for a permit: readings, rules and the proof checker.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.interlock</groupId>
+      <artifactId>interlock-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

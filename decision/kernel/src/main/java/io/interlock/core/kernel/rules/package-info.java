@@ -1,0 +1,2 @@
+/** The interlocking rules and their modes. */
+package io.interlock.core.kernel.rules;
