@@ -5,17 +5,14 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.DecisionPage;
 import io.interlock.core.api.Permit;
 import io.interlock.core.rules.Reason;
+import io.interlock.protocol.codec.CsvRows;
 import io.interlock.protocol.codec.Json;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 
 /** The export formats of decisions. Each decision comes with the last state of its permit and its hash in the chain. */
@@ -37,7 +34,7 @@ public enum DecisionExport {
         @Override
         String formatHeader() {
             return "\uFEFF"
-                    + formatCsvRow(
+                    + CsvRows.formatRow(
                             "decisionId",
                             "time",
                             "networkVersion",
@@ -57,7 +54,7 @@ public enum DecisionExport {
 
         @Override
         String formatDecision(Decision decision, @Nullable String permitState, String hash) {
-            return formatCsvRow(
+            return CsvRows.formatRow(
                     decision.decisionId(),
                     Instant.ofEpochMilli(decision.wallTimeMs()),
                     decision.networkVersion(),
@@ -77,10 +74,6 @@ public enum DecisionExport {
                     hash);
         }
     };
-
-    private static final CSVFormat CSV_FORMAT =
-            CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
-    private static final Pattern FORMULA_START = Pattern.compile("\\s*[=+@-]");
 
     abstract String formatHeader();
 
@@ -103,14 +96,5 @@ public enum DecisionExport {
             next = page.nextCursor() == null ? null : query.withCursor(page.nextCursor());
         }
         output.flush();
-    }
-
-    /** An apostrophe keeps a spreadsheet from evaluating a cell that starts like a formula. */
-    private static String formatCsvRow(@Nullable Object... cells) {
-        return CSV_FORMAT.format(Arrays.stream(cells)
-                        .map(cell -> Objects.toString(cell, ""))
-                        .map(text -> FORMULA_START.matcher(text).lookingAt() ? "'" + text : text)
-                        .toArray())
-                + "\r\n";
     }
 }

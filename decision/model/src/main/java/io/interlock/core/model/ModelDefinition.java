@@ -1,6 +1,7 @@
 package io.interlock.core.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.interlock.core.InvalidInputException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,18 @@ public record ModelDefinition(
     public static final int FORMAT = 1;
     /** No grid has a higher voltage, so a greater {@code nominalKv} was given in volts. */
     public static final int MAX_NOMINAL_KV = 1500;
+
+    /** Rejects nominal voltages in volts. Compiling does not, because a stored model must always open. */
+    public ModelDefinition requireKilovolts() {
+        for (Node node : nodes) {
+            if (node.nominalKv() > MAX_NOMINAL_KV) {
+                throw new InvalidInputException(
+                        "invalid model: node '%s': nominalKv is %s, above the limit of %d; give it in kilovolts, not volts"
+                                .formatted(node.id(), node.nominalKv(), MAX_NOMINAL_KV));
+            }
+        }
+        return this;
+    }
 
     /** A substation: the unit of telemetry and of operator authority. */
     public record Station(String id, @Nullable String name) {}

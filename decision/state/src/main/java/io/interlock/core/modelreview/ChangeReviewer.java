@@ -142,6 +142,9 @@ final class ChangeReviewer {
         if (before.getSwitchKind(oldPoint) != after.getSwitchKind(point)) {
             addPointFinding(
                     FindingType.SWITCH_KIND_CHANGED, after, point, "had kind " + before.getSwitchKind(oldPoint));
+        } else if (before.getSwitch(oldPoint).kindUnconfirmed()
+                && !after.getSwitch(point).kindUnconfirmed()) {
+            addPointFinding(FindingType.SWITCH_KIND_CHANGED, after, point, "had an unconfirmed kind");
         }
         if (after.getSwitch(point).synchroCheck() && !before.getSwitch(oldPoint).synchroCheck()) {
             addPointFinding(FindingType.SYNCHRONISM_ASSUMED, after, point, "now has synchroCheck");

@@ -54,7 +54,8 @@ final class ElementComparator<T> {
                         .addField("node1", Switch::node1)
                         .addField("node2", Switch::node2)
                         .addField("normalPosition", Switch::normalPosition)
-                        .addField("synchroCheck", Switch::synchroCheck),
+                        .addField("synchroCheck", Switch::synchroCheck)
+                        .addField("kindUnconfirmed", Switch::kindUnconfirmed),
                 createBranchComparator("line", ModelDefinition::lines),
                 createBranchComparator("transformer", ModelDefinition::transformers),
                 new ElementComparator<>("source", ModelDefinition::sources, Source::id)
@@ -63,10 +64,12 @@ final class ElementComparator<T> {
                         .addField("externalNetwork", Source::externalNetwork),
                 new ElementComparator<>("load", ModelDefinition::loads, Load::id)
                         .addField("name", Load::name)
-                        .addField("node", Load::node),
+                        .addField("node", Load::node)
+                        .addField("shunt", Load::shunt),
                 new ElementComparator<>("sensor", ModelDefinition::voltageSensors, VoltageSensor::id)
                         .addField("name", VoltageSensor::name)
-                        .addField("node", VoltageSensor::node));
+                        .addField("node", VoltageSensor::node)
+                        .addField("phaseToEarth", VoltageSensor::phaseToEarth));
         return comparators.stream()
                 .flatMap(comparator -> comparator.compareElements(before, after).stream())
                 .toList();

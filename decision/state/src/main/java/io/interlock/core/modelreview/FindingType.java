@@ -2,7 +2,7 @@ package io.interlock.core.modelreview;
 
 /** The findings of this package, beyond those of {@link io.interlock.core.model.ModelWarning}, with their advice. */
 enum FindingType {
-    NO_SYNCHRO_CHECK("Set synchroCheck on each breaker that has a synchronizer."),
+    NO_SYNCHRO_CHECK("Set synchroCheck (in an import overlay, synchro_check) on each breaker that has a synchronizer."),
     NO_ISOLATING_SWITCH("Export the network with its disconnectors."),
     NORMALLY_EARTHED_AND_LIVE(
             "Correct normalPosition or the switch's node. Omit neutral earthing switches from the model."),

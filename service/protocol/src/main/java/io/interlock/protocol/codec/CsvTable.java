@@ -46,6 +46,15 @@ public record CsvTable(List<String> columns, List<Row> rows) {
             return cell;
         }
 
+        /** Returns whether the cell says yes. An empty cell says no. */
+        public boolean getBoolean(String column) {
+            return switch (get(column).toLowerCase(Locale.ROOT)) {
+                case "true", "yes", "y", "x", "1" -> true;
+                case "false", "no", "n", "-", "0", "" -> false;
+                default -> throw createError(column + " is \"" + get(column) + "\", expected yes, no or an empty cell");
+            };
+        }
+
         public InvalidInputException createError(String cause) {
             return new InvalidInputException("line " + lineNumber + ": " + cause);
         }

@@ -17,7 +17,7 @@ public final class ModelCodec {
     private ModelCodec() {}
 
     public static EncodedModel encodeModel(ModelDefinition model) {
-        byte[] bytes = BinaryCodec.encode(model);
+        byte[] bytes = BinaryCodec.encode(model.requireKilovolts());
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
             output.write(bytes);

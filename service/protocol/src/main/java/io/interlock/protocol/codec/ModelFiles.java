@@ -12,9 +12,9 @@ import java.util.stream.Collectors;
 public final class ModelFiles {
     private ModelFiles() {}
 
-    /** Checks syntax and required fields only; compiling the definition validates its content. */
+    /** Checks syntax, required fields and the unit of voltages only; compiling the definition validates its content. */
     public static ModelDefinition read(Path file) {
-        return Json.read(file, ModelDefinition.class);
+        return Json.read(file, ModelDefinition.class).requireKilovolts();
     }
 
     public static void write(Path file, ModelDefinition model) {

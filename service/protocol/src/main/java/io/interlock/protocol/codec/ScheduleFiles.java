@@ -42,12 +42,7 @@ public final class ScheduleFiles {
             case "close" -> Action.CLOSE;
             default -> throw row.createError("action is \"" + row.get("action") + "\", expected OPEN or CLOSE");
         };
-        String flag = row.get("synchronize") + row.get("synchronise");
-        boolean synchronize = switch (flag.toLowerCase(Locale.ROOT)) {
-            case "true", "yes", "y", "x", "1" -> true;
-            case "false", "no", "n", "-", "0", "" -> false;
-            default -> throw row.createError("synchronize is \"" + flag + "\", expected yes, no or an empty cell");
-        };
+        boolean synchronize = row.getBoolean("synchronize") || row.getBoolean("synchronise");
         String note = row.get("note");
         return new ScheduleStep(row.getRequired("device"), action, synchronize, note.isEmpty() ? null : note);
     }

@@ -79,7 +79,7 @@ public final class CompiledModel {
         // The nominal voltage determines a sensor's threshold, and so the meaning of its reading.
         String kind = grid.isSwitch(point)
                 ? grid.getSwitchKind(point).name()
-                : Double.toString(grid.getNode(grid.getNode1(point)).nominalKv());
+                : Double.toString(grid.getSensorNominalKv(point));
         return hashTexts(kind, grid.getPoints().getId(point), grid.getStations().getId(grid.getPointStation(point)));
     }
 
@@ -102,7 +102,8 @@ public final class CompiledModel {
             sum += hashPoint(grid, point);
         }
         for (int load : grid.getNodeLoads(node)) {
-            sum += hashTexts("load", grid.getLoads().getId(load));
+            sum += hashTexts(
+                    grid.isCustomer(load) ? "load" : "shunt", grid.getLoads().getId(load));
         }
         for (int index : grid.getNodeSources(node)) {
             ModelDefinition.Source source = grid.getDefinition().sources().get(index);
