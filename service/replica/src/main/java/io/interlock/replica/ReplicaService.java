@@ -20,6 +20,9 @@ import java.util.function.Function;
  * thread before it does further work.
  */
 public interface ReplicaService {
+    /** The name under which limits count the replica's own work. No user has an empty name. */
+    String SYSTEM_USER = "";
+
     /** How current a read must be. */
     enum Consistency {
         /** Includes every entry that was committed before the call. Costs one round trip to a majority. */
@@ -38,25 +41,25 @@ public interface ReplicaService {
     CompletableFuture<Resource> submitRequest(Submission submission);
 
     /**
-     * Runs {@code query} on the state thread, where it delays decisions: it must take well under a millisecond, and must
+     * Runs {@code query} on the state thread, where it delays decisions: it must take constant time, and must
      * not retain the state.
      */
-    <T> CompletableFuture<T> queryState(Consistency consistency, Function<InterlockState, T> query);
+    <T> CompletableFuture<T> queryState(String user, Consistency consistency, Function<InterlockState, T> query);
 
     /**
      * Runs {@code query} on a worker thread with exclusive use of a copy of the state, for colorings, schedules and
-     * plans. Later queries reuse the copy, so {@code query} must neither apply entries to it nor retain it.
+     * plans. Later queries reuse the copy, so {@code query} must neither apply entries to it nor retain it. Linearizable.
      */
-    <T> CompletableFuture<T> queryStateCopy(Consistency consistency, Function<InterlockState, T> query);
+    <T> CompletableFuture<T> queryStateCopy(String user, QueryClass queryClass, Function<InterlockState, T> query);
 
     /** Runs {@code query} on a worker thread, once the archive has every entry committed before the call. */
-    <T> CompletableFuture<T> queryArchive(Function<Archive, T> query);
+    <T> CompletableFuture<T> queryArchive(String user, Function<Archive, T> query);
 
     /** Returns a logged decision. Linearizable. */
-    CompletableFuture<Optional<Decision>> findDecision(String decisionId);
+    CompletableFuture<Optional<Decision>> findDecision(String user, String decisionId);
 
     /** Returns an outstanding or ended permit. Linearizable. */
-    CompletableFuture<Optional<Permit>> findPermit(String permitId);
+    CompletableFuture<Optional<Permit>> findPermit(String user, String permitId);
 
     ReplicaStatus getStatus();
 

@@ -1,5 +1,6 @@
 package io.interlock.replica;
 
+import static io.interlock.replica.ReplicaService.SYSTEM_USER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -99,8 +100,8 @@ class ReplicaServiceTest {
 
         assertThat(follower.getArchive().findDecision(decisions.getFirst().decisionId()))
                 .isEqualTo(decisions.getFirst());
-        assertThat(group.awaitResult(follower.getService().queryArchive(Archive::verifyHashChain)))
-                .isEqualTo(group.awaitResult(leader.getService().queryArchive(Archive::verifyHashChain)));
+        assertThat(group.awaitResult(follower.getService().queryArchive(SYSTEM_USER, Archive::verifyHashChain)))
+                .isEqualTo(group.awaitResult(leader.getService().queryArchive(SYSTEM_USER, Archive::verifyHashChain)));
     }
 
     /** The other replica lost only its log, and joins through the restore entry or through a later snapshot. */
@@ -113,7 +114,7 @@ class ReplicaServiceTest {
         group.awaitResult(submitRequest(leader, "alice", new Request.CancelPermit("cancel", permitted.permitId())));
         List<Decision> lostDecisions = decideCommands(leader, "lost", 10);
         for (SimulatedReplica replica : group.getReplicas()) {
-            group.awaitResult(replica.getService().queryArchive(Archive::getLastVersion));
+            group.awaitResult(replica.getService().queryArchive(SYSTEM_USER, Archive::getLastVersion));
         }
         group.getReplicas().forEach(replica -> replica.getProcess().kill());
         follower.getLogStorage().replaceFiles(recoveredLog);
@@ -127,7 +128,7 @@ class ReplicaServiceTest {
         group.waitUntil("a second ready replica", leader::isReady);
 
         for (SimulatedReplica replica : List.of(follower, leader)) {
-            Archive archive = group.awaitResult(replica.getService().queryArchive(Function.identity()));
+            Archive archive = group.awaitResult(replica.getService().queryArchive(SYSTEM_USER, Function.identity()));
             assertThat(laterDecisions)
                     .allMatch(decision -> decision.equals(archive.findDecision(decision.decisionId())));
             assertThat(lostDecisions).allMatch(decision -> archive.findDecision(decision.decisionId()) == null);
@@ -148,8 +149,8 @@ class ReplicaServiceTest {
 
         assertFailed(withoutKey, ServiceException.Kind.UNAVAILABLE);
         assertThat(group.awaitResult(withKey)).isInstanceOf(Decision.class);
-        assertThat(group.awaitResult(
-                        follower.getService().queryState(Consistency.LINEARIZABLE, InterlockState::getTags)))
+        assertThat(group.awaitResult(follower.getService()
+                        .queryState(SYSTEM_USER, Consistency.LINEARIZABLE, InterlockState::getTags)))
                 .hasSize(1);
     }
 
@@ -160,13 +161,13 @@ class ReplicaServiceTest {
         List<CompletableFuture<?>> calls = List.of(
                 submitRequest(leader, "alice", new Request.Dispatch("dispatch", "permit of the next leader")),
                 submitCommand(leader, "alice", "key", Action.CLOSE),
-                leader.getService().findDecision("decision of the next leader"),
+                leader.getService().findDecision(SYSTEM_USER, "decision of the next leader"),
                 leader.getService().authenticateToken("token of the next leader"));
 
         calls.forEach(call -> assertFailed(call, ServiceException.Kind.UNAVAILABLE));
         assertThat(leader.getService().getStatus().hasQuorum()).isFalse();
         assertFailed(
-                leader.getService().queryStateCopy(Consistency.RECENT, InterlockState::getVersion),
+                leader.getService().queryStateCopy(SYSTEM_USER, QueryClass.INTERACTIVE, InterlockState::getVersion),
                 ServiceException.Kind.UNAVAILABLE);
     }
 
@@ -195,7 +196,8 @@ class ReplicaServiceTest {
                 .contains("bob");
 
         group.awaitResult(submitRequest(leader, "bob", new Request.RevokeToken(null, token.id())));
-        group.awaitResult(follower.getService().queryState(Consistency.LINEARIZABLE, InterlockState::getVersion));
+        group.awaitResult(
+                follower.getService().queryState(SYSTEM_USER, Consistency.LINEARIZABLE, InterlockState::getVersion));
 
         assertThat(group.awaitResult(follower.getService().authenticateToken("secret")))
                 .isEmpty();
@@ -216,7 +218,7 @@ class ReplicaServiceTest {
         group.awaitResult(submitRequest(leader, "bob", new Request.ApproveChange(null, change.id(), null)));
 
         assertThat(group.awaitResult(follower.getService()
-                        .queryStateCopy(Consistency.LINEARIZABLE, InterlockState::getEncodedModel)))
+                        .queryStateCopy(SYSTEM_USER, QueryClass.INTERACTIVE, InterlockState::getEncodedModel)))
                 .isEqualTo(model);
     }
 
@@ -238,7 +240,7 @@ class ReplicaServiceTest {
 
         assertThat(replayingReplicas).isEmpty();
         assertThat(group.awaitResult(follower.getService()
-                        .queryStateCopy(Consistency.LINEARIZABLE, InterlockState::getEncodedModel)))
+                        .queryStateCopy(SYSTEM_USER, QueryClass.INTERACTIVE, InterlockState::getEncodedModel)))
                 .isEqualTo(model);
     }
 

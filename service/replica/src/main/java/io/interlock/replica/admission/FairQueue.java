@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,17 +40,16 @@ public final class FairQueue<T> {
 
     /** Removes and returns the next item, or null if the queue is empty. */
     public @Nullable T poll() {
-        Map.Entry<String, UserQueue<T>> first = queueByUser.pollFirstEntry();
-        if (first == null) {
-            return null;
-        }
-        UserQueue<T> queue = first.getValue();
-        T item = (queue.urgentItems.isEmpty() ? queue.normalItems : queue.urgentItems).removeFirst();
-        if (queue.getSize() > 0) {
-            queueByUser.put(first.getKey(), queue);
-        }
-        size--;
-        return item;
+        return isEmpty() ? null : removeNextItem(queueByUser.firstEntry().getKey());
+    }
+
+    /** Removes and returns the next item of a user that satisfies {@code isEligible}, or null if there is none. */
+    public @Nullable T poll(Predicate<String> isEligible) {
+        return queueByUser.keySet().stream()
+                .filter(isEligible)
+                .findFirst()
+                .map(this::removeNextItem)
+                .orElse(null);
     }
 
     public int getSize() {
@@ -57,6 +58,16 @@ public final class FairQueue<T> {
 
     public boolean isEmpty() {
         return size == 0;
+    }
+
+    private T removeNextItem(String user) {
+        UserQueue<T> queue = Objects.requireNonNull(queueByUser.remove(user));
+        T item = (queue.urgentItems.isEmpty() ? queue.normalItems : queue.urgentItems).removeFirst();
+        if (queue.getSize() > 0) {
+            queueByUser.put(user, queue);
+        }
+        size--;
+        return item;
     }
 
     private T evictItem() {

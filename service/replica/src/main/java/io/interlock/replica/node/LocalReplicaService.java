@@ -14,6 +14,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.UserDirectory;
 import io.interlock.replica.Backup;
+import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaStatus;
 import io.interlock.replica.ServiceException;
@@ -34,8 +35,8 @@ final class LocalReplicaService implements ReplicaService {
     /** Applies to operations that compile a model or change the membership. */
     private static final long ADMINISTRATION_TIMEOUT_MS = 30_000;
 
-    /** The admission key of cluster operations. No user has an empty name. */
-    private static final String CLUSTER_OPERATION_USER = "";
+    /** The name under which limits count the lookups of unknown credentials. It is no valid user name. */
+    private static final String UNKNOWN_USER = " ";
 
     private final ReplicaContext context;
     private final OperationRouter router;
@@ -77,32 +78,38 @@ final class LocalReplicaService implements ReplicaService {
     }
 
     @Override
-    public <T> CompletableFuture<T> queryState(Consistency consistency, Function<InterlockState, T> query) {
-        return queries.queryState(consistency, query);
+    public <T> CompletableFuture<T> queryState(
+            String user, Consistency consistency, Function<InterlockState, T> query) {
+        return queries.queryState(user, consistency, query);
     }
 
     @Override
-    public <T> CompletableFuture<T> queryStateCopy(Consistency consistency, Function<InterlockState, T> query) {
-        return queries.queryStateCopy(consistency, query);
+    public <T> CompletableFuture<T> queryStateCopy(
+            String user, QueryClass queryClass, Function<InterlockState, T> query) {
+        return queries.queryStateCopy(user, queryClass, query);
     }
 
     @Override
-    public <T> CompletableFuture<T> queryArchive(Function<Archive, T> query) {
-        return queries.queryArchive(query);
+    public <T> CompletableFuture<T> queryArchive(String user, Function<Archive, T> query) {
+        return queries.queryArchive(user, query);
     }
 
     @Override
-    public CompletableFuture<Optional<Decision>> findDecision(String decisionId) {
-        return queryArchive(archive -> Optional.ofNullable(archive.findDecision(decisionId)));
+    public CompletableFuture<Optional<Decision>> findDecision(String user, String decisionId) {
+        return queryArchive(user, archive -> Optional.ofNullable(archive.findDecision(decisionId)));
     }
 
     @Override
-    public CompletableFuture<Optional<Permit>> findPermit(String permitId) {
+    public CompletableFuture<Optional<Permit>> findPermit(String user, String permitId) {
         // Clients poll outstanding permits, and an archive query would write the backlog each time.
-        return queryState(Consistency.LINEARIZABLE, state -> Optional.ofNullable(state.findOutstandingPermit(permitId)))
+        return queryState(
+                        user,
+                        Consistency.LINEARIZABLE,
+                        state -> Optional.ofNullable(state.findOutstandingPermit(permitId)))
                 .thenCompose(outstanding -> outstanding.isPresent()
                         ? CompletableFuture.completedFuture(outstanding)
-                        : queryArchive(archive -> Optional.ofNullable(archive.findResource(Permit.class, permitId))));
+                        : queryArchive(
+                                user, archive -> Optional.ofNullable(archive.findResource(Permit.class, permitId))));
     }
 
     @Override
@@ -132,7 +139,7 @@ final class LocalReplicaService implements ReplicaService {
     }
 
     private CompletableFuture<Void> runClusterOperation(LeaderOperation operation) {
-        return admitOperation(CLUSTER_OPERATION_USER, true, operation, ADMINISTRATION_TIMEOUT_MS)
+        return admitOperation(SYSTEM_USER, true, operation, ADMINISTRATION_TIMEOUT_MS)
                 .thenAccept(reply -> {});
     }
 
@@ -164,6 +171,7 @@ final class LocalReplicaService implements ReplicaService {
         Optional<User> user = enabledLookup.apply(context.committed().getPublishedUsers());
         return user.isPresent()
                 ? CompletableFuture.completedFuture(user)
-                : queries.queryState(Consistency.LINEARIZABLE, state -> enabledLookup.apply(state.getUserDirectory()));
+                : queries.queryState(
+                        UNKNOWN_USER, Consistency.LINEARIZABLE, state -> enabledLookup.apply(state.getUserDirectory()));
     }
 }

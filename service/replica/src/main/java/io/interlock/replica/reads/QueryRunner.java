@@ -5,30 +5,38 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.interlock.archive.Archive;
 import io.interlock.core.state.InterlockState;
 import io.interlock.replica.Backup;
+import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaEnvironment;
+import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.replica.ServiceException;
+import io.interlock.replica.admission.AdmissionLimiter;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.monitoring.StatusTracker;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Admits reads from any thread, and runs each on the thread that suits its cost. */
 public final class QueryRunner {
-    private static final int MAX_PENDING_STATE_QUERIES = 4_096;
-    private static final int MAX_PENDING_COPY_QUERIES = 512;
-    private static final int MAX_PENDING_ARCHIVE_QUERIES = 1_024;
+    private static final int MAX_PENDING_STATE_QUERIES_PER_USER = 2_048;
 
     private final ReplicaContext context;
     private final StatusTracker statusTracker;
     private final StateCopyPool copies;
-    private final Semaphore stateQueryLimit = new Semaphore(MAX_PENDING_STATE_QUERIES);
-    private final Semaphore copyQueryLimit = new Semaphore(MAX_PENDING_COPY_QUERIES);
-    private final Semaphore archiveQueryLimit = new Semaphore(MAX_PENDING_ARCHIVE_QUERIES);
-    private final Semaphore backupLimit = new Semaphore(1);
+    private final AdmissionLimiter stateQueryLimiter = new AdmissionLimiter(MAX_PENDING_STATE_QUERIES_PER_USER);
+    private final AdmissionLimiter backupLimiter = new AdmissionLimiter(1);
+    private final Map<QueryClass, WorkerGroup> workerGroups = new ConcurrentHashMap<>();
+
+    private record WorkerGroup(AdmissionLimiter limiter, QueryScheduler scheduler) {}
+
+    /** Runs a task on a worker, with data of {@code minimumVersion} or later. */
+    private interface DataSource<S> {
+        void runTask(long minimumVersion, Consumer<S> task);
+    }
 
     public QueryRunner(ReplicaContext context, StatusTracker statusTracker) {
         this.context = context;
@@ -37,36 +45,33 @@ public final class QueryRunner {
                 context.getLoop(), context.environment().queryExecutor(), context.committed()::getState);
     }
 
-    public <T> CompletableFuture<T> queryState(Consistency consistency, Function<InterlockState, T> query) {
+    public <T> CompletableFuture<T> queryState(
+            String user, Consistency consistency, Function<InterlockState, T> query) {
         return admitRead(
-                stateQueryLimit,
+                stateQueryLimiter,
+                user,
                 consistency,
                 result -> completeFuture(
                         result, () -> query.apply(context.committed().getState())));
     }
 
-    public <T> CompletableFuture<T> queryStateCopy(Consistency consistency, Function<InterlockState, T> query) {
-        Function<InterlockState, T> timedQuery = addDeadline(query);
-        return admitRead(
-                copyQueryLimit,
-                consistency,
-                result -> copies.submitQuery(copy -> completeFuture(result, () -> timedQuery.apply(copy))));
+    public <T> CompletableFuture<T> queryStateCopy(
+            String user, QueryClass queryClass, Function<InterlockState, T> query) {
+        return scheduleQuery(user, queryClass, copies::submitQuery, query);
     }
 
-    public <T> CompletableFuture<T> queryArchive(Function<Archive, T> query) {
-        Function<Archive, T> timedQuery = addDeadline(query);
+    public <T> CompletableFuture<T> queryArchive(String user, Function<Archive, T> query) {
         ReplicaEnvironment environment = context.environment();
-        return admitRead(
-                archiveQueryLimit,
-                Consistency.LINEARIZABLE,
-                result -> environment.queryExecutor().execute(() -> {
+        DataSource<Archive> source =
+                (minimumVersion, task) -> environment.queryExecutor().execute(() -> {
                     context.committed().getArchiveWriter().writeBacklog();
-                    completeFuture(result, () -> timedQuery.apply(environment.archive()));
-                }));
+                    task.accept(environment.archive());
+                });
+        return scheduleQuery(user, QueryClass.ARCHIVE, source, query);
     }
 
     public CompletableFuture<Backup> createBackup() {
-        return admitRead(backupLimit, Consistency.LINEARIZABLE, result -> {
+        return admitRead(backupLimiter, ReplicaService.SYSTEM_USER, Consistency.LINEARIZABLE, result -> {
             long version = context.committed().getState().getVersion();
             CompletableFuture<byte[]> snapshot = context.committed().takeSnapshot();
             var unused = snapshot.whenComplete((bytes, error) -> completeFuture(
@@ -76,18 +81,37 @@ public final class QueryRunner {
         });
     }
 
+    private <S, T> CompletableFuture<T> scheduleQuery(
+            String user, QueryClass queryClass, DataSource<S> source, Function<S, T> query) {
+        WorkerGroup group = workerGroups.computeIfAbsent(
+                queryClass,
+                key -> new WorkerGroup(new AdmissionLimiter(key.getMaxPendingPerUser()), new QueryScheduler(key)));
+        Function<S, T> timedQuery = addDeadline(query, queryClass.getQueueTimeoutMs());
+        return admitRead(group.limiter(), user, Consistency.LINEARIZABLE, result -> {
+            long version = context.committed().getState().getVersion();
+            group.scheduler()
+                    .submitQuery(
+                            user,
+                            onFinish -> source.runTask(version, data -> {
+                                completeFuture(result, () -> timedQuery.apply(data));
+                                context.getLoop().execute(onFinish);
+                            }));
+        });
+    }
+
     /** Starts {@code read} on the state thread, once the state satisfies {@code consistency}. */
     private <T> CompletableFuture<T> admitRead(
-            Semaphore limit, Consistency consistency, Consumer<CompletableFuture<T>> read) {
+            AdmissionLimiter limiter, String user, Consistency consistency, Consumer<CompletableFuture<T>> read) {
         if (!statusTracker.hasRecentState()) {
             return CompletableFuture.failedFuture(ServiceException.createNoQuorum());
         }
-        if (!limit.tryAcquire()) {
+        if (!limiter.tryAcquire(user, false)) {
             context.metrics().shedRequests().increment();
-            return CompletableFuture.failedFuture(ServiceException.createOverloaded("Too many queries are pending"));
+            return CompletableFuture.failedFuture(
+                    ServiceException.createOverloaded("Too many queries of this user are pending"));
         }
         CompletableFuture<T> result = new CompletableFuture<>();
-        var unused = result.whenComplete((value, error) -> limit.release());
+        var unused = result.whenComplete((value, error) -> limiter.release(user));
         context.getLoop().execute(() -> {
             switch (consistency) {
                 case LINEARIZABLE -> context.readBarrier().runAfterBarrier(result, () -> read.accept(result));
@@ -97,8 +121,7 @@ public final class QueryRunner {
         return result;
     }
 
-    private <S, T> Function<S, T> addDeadline(Function<S, T> query) {
-        int timeoutMs = context.settings().requestTimeoutMs();
+    private <S, T> Function<S, T> addDeadline(Function<S, T> query, int timeoutMs) {
         long deadlineNs = context.getLoop().getMonotonicTimeNs() + MILLISECONDS.toNanos(timeoutMs);
         return source -> {
             if (context.getLoop().getMonotonicTimeNs() - deadlineNs > 0) {

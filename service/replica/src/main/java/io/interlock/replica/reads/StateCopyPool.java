@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.interlock.core.state.InterlockState;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -16,15 +18,18 @@ import java.util.function.Supplier;
  */
 public final class StateCopyPool {
     private static final long MIN_COPY_INTERVAL_NS = MILLISECONDS.toNanos(20);
-    private static final int MAX_RUNNING_QUERIES = 3;
+    private static final long MAX_COPY_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+    /** The pause after a copy of a large state, as a multiple of its duration. */
+    private static final int PAUSE_FACTOR = 10;
 
     private final EventLoop loop;
     private final Executor workers;
     private final Supplier<InterlockState> committedState;
     private final ArrayDeque<Query> queries = new ArrayDeque<>();
-    private final ArrayDeque<InterlockState> idleCopies = new ArrayDeque<>();
+    private final PriorityQueue<InterlockState> idleCopies = new PriorityQueue<>(
+            Comparator.comparingLong(InterlockState::getVersion).reversed());
 
-    private int runningCount;
     private boolean isCopyAllowed = true;
 
     private record Query(long minimumVersion, Consumer<InterlockState> task) {}
@@ -35,38 +40,42 @@ public final class StateCopyPool {
         this.committedState = committedState;
     }
 
-    /** Runs {@code task}, which must not throw, on a copy that is at least as new as the state is now. */
-    public void submitQuery(Consumer<InterlockState> task) {
-        queries.add(new Query(committedState.get().getVersion(), task));
+    /** Runs {@code task}, which must not throw, on a copy of {@code minimumVersion} or later. */
+    public void submitQuery(long minimumVersion, Consumer<InterlockState> task) {
+        queries.add(new Query(minimumVersion, task));
         startQueries();
     }
 
     private void startQueries() {
-        while (!queries.isEmpty() && runningCount < MAX_RUNNING_QUERIES) {
-            long minimumVersion = queries.getFirst().minimumVersion();
-            idleCopies.removeIf(copy -> copy.getVersion() < minimumVersion);
-            if (idleCopies.isEmpty() && !isCopyAllowed) {
-                return;
+        for (int remainingCount = queries.size(); remainingCount > 0; remainingCount--) {
+            Query query = queries.removeFirst();
+            if (!idleCopies.isEmpty() && idleCopies.element().getVersion() >= query.minimumVersion()) {
+                runQuery(query, idleCopies.remove());
+            } else if (isCopyAllowed) {
+                idleCopies.clear();
+                runQuery(query, createCopy());
+            } else {
+                queries.add(query);
             }
-            runQuery(queries.removeFirst(), idleCopies.isEmpty() ? createCopy() : idleCopies.removeFirst());
         }
     }
 
     private InterlockState createCopy() {
+        long startNs = loop.getMonotonicTimeNs();
+        InterlockState copy = committedState.get().copy();
+        long pauseNs = PAUSE_FACTOR * (loop.getMonotonicTimeNs() - startNs);
         isCopyAllowed = false;
-        loop.schedule(MIN_COPY_INTERVAL_NS, () -> {
+        loop.schedule(Math.clamp(pauseNs, MIN_COPY_INTERVAL_NS, MAX_COPY_INTERVAL_NS), () -> {
             isCopyAllowed = true;
             startQueries();
         });
-        return committedState.get().copy();
+        return copy;
     }
 
     private void runQuery(Query query, InterlockState copy) {
-        runningCount++;
         workers.execute(() -> {
             query.task().accept(copy);
             loop.execute(() -> {
-                runningCount--;
                 idleCopies.add(copy);
                 startQueries();
             });

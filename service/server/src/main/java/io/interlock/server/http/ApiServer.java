@@ -7,6 +7,7 @@ import io.interlock.server.http.events.EventHub;
 import io.interlock.server.http.routes.RouteTable;
 import io.interlock.server.http.routing.ProblemException;
 import io.interlock.server.http.routing.RequestDispatcher;
+import io.interlock.server.http.routing.SharedQuota;
 import io.interlock.transport.Addresses;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Deployable;
@@ -49,7 +50,7 @@ public final class ApiServer implements AutoCloseable {
     private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
     private final ExecutorService workers = createWorkers();
     private final EventHub eventHub;
-    private final ConnectionLimiter connectionLimiter = new ConnectionLimiter(MAX_CONNECTIONS);
+    private final SharedQuota connectionQuota = new SharedQuota(MAX_CONNECTIONS);
     private final int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
     private ApiServer(ReplicaService service) {
@@ -121,8 +122,8 @@ public final class ApiServer implements AutoCloseable {
 
     private void admitConnection(HttpConnection connection) {
         String address = connection.remoteAddress().hostAddress();
-        if (connectionLimiter.tryAdmitConnection(address)) {
-            connection.closeHandler(ignored -> connectionLimiter.releaseConnection(address));
+        if (connectionQuota.tryAcquire(address, 1)) {
+            connection.closeHandler(ignored -> connectionQuota.release(address, 1));
         } else {
             connection.close();
         }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.archive.Archive;
 import io.interlock.archive.History;
 import io.interlock.archive.ReplicaStores;
+import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaSettings;
 import io.interlock.replica.monitoring.StateLoopWatchdog;
@@ -46,8 +47,6 @@ public final class ReplicaProcess implements AutoCloseable {
 
     /** Archiving, a snapshot and two model compilations can run at once. */
     private static final int BACKGROUND_THREAD_COUNT = 4;
-
-    private static final int QUERY_THREAD_COUNT = 6;
 
     private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
     private final CompletableFuture<String> fatalError = new CompletableFuture<>();
@@ -115,7 +114,7 @@ public final class ReplicaProcess implements AutoCloseable {
         Executor snapshotExecutor = createExecutor("log-snapshot", 2);
         Executor encoderExecutor = createExecutor("log-encoder", 1);
         Executor backgroundExecutor = createExecutor("background", BACKGROUND_THREAD_COUNT);
-        Executor queryExecutor = createExecutor("query", QUERY_THREAD_COUNT);
+        Executor queryExecutor = createExecutor("query", QueryClass.countWorkers());
         EventLoop consensusLoop = addResource(new NettyEventLoop("consensus"));
         EventLoop stateLoop = addResource(new NettyEventLoop("state"));
         ReplicatedLog log = ReplicatedLogs.create(

@@ -1,5 +1,6 @@
 package io.interlock.server.warmup;
 
+import static io.interlock.replica.ReplicaService.SYSTEM_USER;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.Decision;
@@ -63,7 +64,7 @@ final class CommandPathWarmUp {
             ProcessWarmUp.waitUntilFresh(service, STEP_TIMEOUT, STEP_TIMEOUT);
             runRounds(service, server.getPort(), token, maxDuration);
             if (maxDuration.isPositive()) {
-                InterlockState state = service.queryState(Consistency.LINEARIZABLE, InterlockState::copy)
+                InterlockState state = service.queryState(SYSTEM_USER, Consistency.LINEARIZABLE, InterlockState::copy)
                         .join();
                 for (int round = 0; round < VIEW_ROUND_COUNT; round++) {
                     ViewWarmUp.exerciseViews(state);
@@ -106,7 +107,7 @@ final class CommandPathWarmUp {
     private static CompletableFuture<Void> readUntilDone(ReplicaService service, CompletableFuture<Void> transfer) {
         return transfer.isDone()
                 ? transfer
-                : service.queryState(Consistency.LINEARIZABLE, InterlockState::getVersion)
+                : service.queryState(SYSTEM_USER, Consistency.LINEARIZABLE, InterlockState::getVersion)
                         .thenCompose(version -> readUntilDone(service, transfer));
     }
 

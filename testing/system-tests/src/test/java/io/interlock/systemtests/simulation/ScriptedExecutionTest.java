@@ -1,6 +1,7 @@
 package io.interlock.systemtests.simulation;
 
 import static io.interlock.core.model.Action.CLOSE;
+import static io.interlock.replica.ReplicaService.SYSTEM_USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.AdminChange;
@@ -328,8 +329,8 @@ class ScriptedExecutionTest {
         assertThat(cluster.log.getState().getIncarnation()).isEqualTo(SimulatedReplicaGroup.INCARNATION + 1);
         assertRefused(dispatchPermit(permitted.permitId()), ReasonCode.PERMIT_EXPIRED);
         assertThat(group.getReplicas())
-                .allSatisfy(replica -> assertThat(
-                                group.awaitResult(replica.getService().findDecision(permitted.decisionId())))
+                .allSatisfy(replica -> assertThat(group.awaitResult(
+                                replica.getService().findDecision(SYSTEM_USER, permitted.decisionId())))
                         .contains(permitted));
     }
 
@@ -432,7 +433,7 @@ class ScriptedExecutionTest {
     }
 
     private PermitState getPermitState(String permitId) {
-        return group.awaitResult(group.getLeader().getService().findPermit(permitId))
+        return group.awaitResult(group.getLeader().getService().findPermit(SYSTEM_USER, permitId))
                 .orElseThrow()
                 .state();
     }

@@ -1,5 +1,6 @@
 package io.interlock.systemtests.simulation;
 
+import static io.interlock.replica.ReplicaService.SYSTEM_USER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -140,7 +141,9 @@ final class SimulatedOperators {
         if (reply instanceof Decision decision) {
             assertThat(decision.markReplayed()).isEqualTo(((Decision) logged.reply()).markReplayed());
             observeFuture(
-                    pickElement(cluster.group.getReplicas()).getService().findDecision(decision.decisionId()),
+                    pickElement(cluster.group.getReplicas())
+                            .getService()
+                            .findDecision(SYSTEM_USER, decision.decisionId()),
                     found -> assertThat(found).as("a linearizable read").contains((Decision) logged.reply()),
                     error -> {});
         } else {

@@ -1,5 +1,6 @@
 package io.interlock.systemtests.simulation;
 
+import static io.interlock.replica.ReplicaService.SYSTEM_USER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -106,7 +107,7 @@ final class SimulationRun {
             do {
                 cluster.runForMs(1);
                 snapshot = cluster.group.awaitResult(replica.getService()
-                        .queryState(ReplicaService.Consistency.RECENT, InterlockState::createSnapshot));
+                        .queryState(SYSTEM_USER, ReplicaService.Consistency.RECENT, InterlockState::createSnapshot));
             } while (snapshot.version() != cluster.log.getState().getVersion());
             assertThat(Json.format(snapshot))
                     .as("the state of %s", replica.getId())
@@ -119,7 +120,8 @@ final class SimulationRun {
         List<SimulatedReplica> replicas = cluster.group.getReplicas();
         List<Receipt> receipts = List.copyOf(cluster.log.getReceipts());
         for (SimulatedReplica replica : replicas) {
-            Archive archive = cluster.group.awaitResult(replica.getService().queryArchive(Function.identity()));
+            Archive archive =
+                    cluster.group.awaitResult(replica.getService().queryArchive(SYSTEM_USER, Function.identity()));
             for (Receipt receipt : receipts) {
                 Submission submission = receipt.submission();
                 assertThat(archive.findReceipt(

@@ -3,39 +3,45 @@ package io.interlock.server.http.events;
 import io.interlock.archive.Archive;
 import io.interlock.console.view.GridView;
 import io.interlock.core.state.InterlockState;
+import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.replica.ReplicaStatus;
 import io.interlock.replica.ServiceException;
+import io.interlock.replica.admission.FairQueue;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.ProblemException;
+import io.interlock.server.http.routing.ResponseQuota;
+import io.interlock.server.http.routing.SharedQuota;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * Publishes events from its own thread. Each round takes one linearizable view of the grid, and reads logged events
  * from the archive at each subscriber's cursor. Nothing is queued for a subscriber: while its last write is pending it
- * is skipped, and it later gets the complete state and continues from its cursor.
+ * is skipped, and it later gets the complete state and continues from its cursor. Replays of history get at most half
+ * of the time between rounds, round-robin by user.
  */
 public final class EventHub implements AutoCloseable {
     public static final String MEDIA_TYPE = "text/event-stream";
-    private static final int MAX_SUBSCRIBERS = 256;
-    private static final long PUBLISH_INTERVAL_MS = 200;
+    private static final int MAX_SUBSCRIBERS = 512;
+    private static final int MAX_CACHED_BATCHES = 64;
+    private static final long PUBLISH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** A new subscriber starts a round early, but not earlier than this after the last one. */
-    private static final long MIN_PUBLISH_INTERVAL_MS = 25;
+    private static final long MIN_PUBLISH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
     /**
      * Ends each round.
@@ -51,11 +57,18 @@ public final class EventHub implements AutoCloseable {
             ReplicaStatus replica) {}
 
     private final ReplicaService service;
-    private final BlockingQueue<Subscriber> subscribers = new ArrayBlockingQueue<>(MAX_SUBSCRIBERS);
-    private final Semaphore wakeUps = new Semaphore(0);
+    private final Queue<Subscriber> subscribers = new ConcurrentLinkedQueue<>();
+    private final SharedQuota subscriberQuota = new SharedQuota(MAX_SUBSCRIBERS);
+    private final ResponseQuota responseQuota = new ResponseQuota();
+    private final FairQueue<Subscriber> replayQueue = new FairQueue<>(MAX_SUBSCRIBERS);
+    private final LinkedHashMap<Long, ArchiveBatch> batchByCursor = new LinkedHashMap<>();
     private final Thread thread = Thread.ofPlatform().name("event-hub").daemon().unstarted(this::runRounds);
     private @Nullable GridView previousView;
+    private @Nullable Publication publication;
     private long round;
+    private long roundStartNs = System.nanoTime();
+    private long nextReplayNs = roundStartNs;
+    private volatile boolean hasNewSubscriber;
 
     private EventHub(ReplicaService service) {
         this.service = service;
@@ -75,8 +88,14 @@ public final class EventHub implements AutoCloseable {
         }
         EventId after = exchange.parseParameter("after", "an event id", EventId::parseText);
         Subscriber subscriber = new Subscriber(exchange);
-        return service.queryState(Consistency.LINEARIZABLE, state -> validateSubscription(state, subscriber, after))
-                .thenCompose(incarnation -> service.queryArchive(Archive::getLastVersion)
+        if (after == null) {
+            subscriber.markCaughtUp();
+        }
+        return service.queryState(
+                        subscriber.user,
+                        Consistency.LINEARIZABLE,
+                        state -> validateSubscription(state, subscriber, after))
+                .thenCompose(incarnation -> service.queryArchive(subscriber.user, Archive::getLastVersion)
                         .thenAccept(lastVersion ->
                                 addSubscriber(subscriber, incarnation, after == null ? lastVersion : after.version())));
     }
@@ -100,75 +119,105 @@ public final class EventHub implements AutoCloseable {
     private void addSubscriber(Subscriber subscriber, long incarnation, long cursor) {
         subscriber.incarnation = incarnation;
         subscriber.cursor = cursor;
-        subscriber.isWritePending = true;
-        if (!subscribers.offer(subscriber)) {
-            throw new ProblemException(429, "This replica already has " + MAX_SUBSCRIBERS + " event streams");
-        }
         subscriber.response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, MEDIA_TYPE);
+        if (!subscriberQuota.tryAcquire(subscriber.user, 1)) {
+            throw new ProblemException(
+                    429, "This user has too many of the replica's " + MAX_SUBSCRIBERS + " event streams");
+        }
+        subscriber.isWritePending = true;
+        subscribers.add(subscriber);
         subscriber
-                .writeEvents(Buffer.buffer(EventId.formatField(incarnation, cursor) + "\n"))
-                .onSuccess(ignored -> wakeUps.release());
+                .writeEvents(List.of(Buffer.buffer(EventId.formatField(incarnation, cursor) + "\n")))
+                .onSuccess(ignored -> {
+                    hasNewSubscriber = true;
+                    LockSupport.unpark(thread);
+                });
     }
 
     private void runRounds() {
-        try {
-            while (true) {
-                Thread.sleep(MIN_PUBLISH_INTERVAL_MS);
-                if (wakeUps.tryAcquire(PUBLISH_INTERVAL_MS - MIN_PUBLISH_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
-                    wakeUps.drainPermits();
+        while (!Thread.currentThread().isInterrupted()) {
+            try {
+                if (computeRoundDelayNs() <= 0) {
+                    startRound();
                 }
-                subscribers.removeIf(subscriber -> subscriber.response.closed() || subscriber.response.ended());
-                if (!subscribers.isEmpty()) {
-                    tryPublishRound();
+                if (publication != null) {
+                    serveSubscribers(publication);
+                }
+            } catch (InterruptedException e) {
+                return;
+            } catch (ExecutionException | RuntimeException e) {
+                // Without a quorum there is no heartbeat, which is how subscribers detect that their state is stale.
+                publication = null;
+                if (!(e.getCause() instanceof ServiceException)) {
+                    LoggerFactory.getLogger(EventHub.class).error("Cannot publish events", e);
                 }
             }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+            long replayDelayNs =
+                    publication == null || replayQueue.isEmpty() ? Long.MAX_VALUE : nextReplayNs - System.nanoTime();
+            LockSupport.parkNanos(Math.min(computeRoundDelayNs(), replayDelayNs));
         }
     }
 
-    private void tryPublishRound() throws InterruptedException {
-        try {
-            publishRound();
-        } catch (ExecutionException | RuntimeException e) {
-            // Without a quorum there is no heartbeat, which is how subscribers detect that their state is stale.
-            if (!(e.getCause() instanceof ServiceException)) {
-                LoggerFactory.getLogger(EventHub.class).error("Cannot publish events", e);
-            }
-        }
+    private long computeRoundDelayNs() {
+        return roundStartNs + (hasNewSubscriber ? MIN_PUBLISH_INTERVAL_NS : PUBLISH_INTERVAL_NS) - System.nanoTime();
     }
 
-    private void publishRound() throws InterruptedException, ExecutionException {
-        long startNs = System.nanoTime();
-        GridView view =
-                service.queryStateCopy(Consistency.LINEARIZABLE, GridView::new).get();
-        EventFrame frame = new EventFrame(view, previousView);
+    private void startRound() throws InterruptedException, ExecutionException {
+        hasNewSubscriber = false;
+        roundStartNs = System.nanoTime();
+        publication = null;
+        for (Subscriber subscriber : List.copyOf(subscribers)) {
+            if (subscriber.isClosed() && !subscriber.isQueuedForReplay) {
+                subscribers.remove(subscriber);
+                subscriberQuota.release(subscriber.user, 1);
+            }
+        }
+        if (subscribers.isEmpty()) {
+            batchByCursor.clear();
+            return;
+        }
+        GridView view = service.queryStateCopy(ReplicaService.SYSTEM_USER, QueryClass.INTERACTIVE, GridView::new)
+                .get();
+        Archive archive = service.queryArchive(ReplicaService.SYSTEM_USER, Function.identity())
+                .get();
+        publication = new Publication(
+                ++round, roundStartNs, view, new EventFrame(view, previousView), archive, archive.getLastVersion());
         previousView = view;
-        round++;
-        Map<Long, ArchiveBatch> batches = new HashMap<>();
-        // Current subscribers come first. Those that replay history share the remaining time of the round.
-        List<Subscriber> ready = subscribers.stream()
-                .filter(subscriber -> !subscriber.isWritePending)
-                .sorted(Comparator.comparingLong(subscriber -> -subscriber.cursor))
-                .toList();
-        for (Subscriber subscriber : ready) {
-            long cursor = subscriber.cursor;
-            ArchiveBatch batch = batches.get(cursor);
-            if (batch == null) {
-                if (batches.size() > 1
-                        && System.nanoTime() - startNs > TimeUnit.MILLISECONDS.toNanos(PUBLISH_INTERVAL_MS)) {
-                    return;
-                }
-                batch = service.queryArchive(archive -> ArchiveBatch.readAfter(archive, cursor))
-                        .get();
-                batches.put(cursor, batch);
+    }
+
+    /** Serves every live subscriber that can receive, and at most one that replays. */
+    private void serveSubscribers(Publication current) {
+        for (Subscriber subscriber : subscribers) {
+            if (subscriber.isQueuedForReplay || !subscriber.canReceive(current)) {
+                continue;
             }
-            if (subscriber.types.contains(EventType.STATION) && !view.hasStation(subscriber.station)) {
-                subscriber.response.end();
-            } else if (subscriber.checkAuthorization()) {
-                publishTo(subscriber, batch, frame, createHeartbeat(view, startNs - subscriber.startNs));
+            if (subscriber.isLive()) {
+                publishTo(subscriber, current);
+            } else if (responseQuota.hasCapacity(subscriber.user)) {
+                subscriber.isQueuedForReplay = true;
+                replayQueue.add(subscriber.user, false, subscriber);
             }
         }
+        long startNs = System.nanoTime();
+        Subscriber next = startNs - nextReplayNs >= 0 ? replayQueue.poll() : null;
+        if (next != null) {
+            next.isQueuedForReplay = false;
+            if (next.canReceive(current)) {
+                publishTo(next, current);
+            }
+            nextReplayNs = startNs + 2 * (System.nanoTime() - startNs);
+        }
+    }
+
+    private ArchiveBatch loadBatch(long cursor, Publication current) {
+        if (cursor >= current.lastVersion()) {
+            return new ArchiveBatch(List.of(), cursor);
+        }
+        if (batchByCursor.size() > MAX_CACHED_BATCHES) {
+            batchByCursor.pollFirstEntry();
+        }
+        return batchByCursor.computeIfAbsent(
+                cursor, key -> ArchiveBatch.readAfter(current.archive(), cursor, current.lastVersion()));
     }
 
     private Heartbeat createHeartbeat(GridView view, long elapsedNs) {
@@ -181,20 +230,46 @@ public final class EventHub implements AutoCloseable {
                 service.getStatus());
     }
 
-    private void publishTo(Subscriber subscriber, ArchiveBatch batch, EventFrame frame, Heartbeat heartbeat) {
-        Buffer logged = Buffer.buffer();
-        batch.events().stream()
-                .filter(event -> subscriber.types.contains(event.type()))
-                .forEach(event -> logged.appendBuffer(event.bytes()));
-        for (EventType type : subscriber.types) {
-            Buffer shared = frame.getEvents(type, subscriber.lastRound != round - 1, subscriber.station);
-            if (shared.length() > 0) {
-                subscriber.response.write(shared);
+    /** Writes the next batch of logged events, with the state and the heartbeat once in each round. */
+    private void publishTo(Subscriber subscriber, Publication current) {
+        if (subscriber.types.contains(EventType.STATION) && !current.view().hasStation(subscriber.station)) {
+            subscriber.response.end();
+            return;
+        }
+        if (!subscriber.checkAuthorization()) {
+            return;
+        }
+        boolean isNewRound = subscriber.lastRound != current.round();
+        List<Buffer> parts = new ArrayList<>();
+        if (isNewRound) {
+            boolean isComplete = subscriber.lastRound != current.round() - 1;
+            subscriber.types.forEach(
+                    type -> parts.add(current.frame().getEvents(type, isComplete, subscriber.station)));
+        }
+        ArchiveBatch batch = loadBatch(subscriber.cursor, current);
+        parts.add(batch.joinEvents(subscriber.types));
+        Buffer trailer = Buffer.buffer(EventId.formatField(subscriber.incarnation, batch.lastVersion()));
+        parts.add(
+                isNewRound
+                        ? trailer.appendBuffer(EventType.HEARTBEAT.encodeEvent(
+                                createHeartbeat(current.view(), current.startNs() - subscriber.startNs)))
+                        : trailer.appendString("\n"));
+        boolean isCaughtUp = batch.lastVersion() >= current.lastVersion();
+        int byteCount = parts.stream().mapToInt(Buffer::length).sum();
+        if (responseQuota.tryWrite(
+                subscriber.user,
+                subscriber.response,
+                byteCount,
+                () -> subscriber.writeEvents(parts).onSuccess(ignored -> {
+                    if (!isCaughtUp) {
+                        LockSupport.unpark(thread);
+                    }
+                }))) {
+            subscriber.cursor = batch.lastVersion();
+            subscriber.lastRound = current.round();
+            if (isCaughtUp) {
+                subscriber.markCaughtUp();
             }
         }
-        subscriber.cursor = batch.lastVersion();
-        subscriber.lastRound = round;
-        subscriber.writeEvents(logged.appendString(EventId.formatField(subscriber.incarnation, subscriber.cursor))
-                .appendBuffer(EventType.HEARTBEAT.encodeEvent(heartbeat)));
     }
 }

@@ -7,21 +7,29 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** One open event stream, and how far it has been served. */
 final class Subscriber {
+    private static final long MAX_LIVE_LAG_NS = TimeUnit.SECONDS.toNanos(2);
+
     final long startNs = System.nanoTime();
+    final String user;
     final HttpServerResponse response;
     final Set<EventType> types;
     final String station;
     long incarnation;
     long cursor;
     long lastRound = -1;
+    boolean isQueuedForReplay;
     volatile boolean isWritePending;
+
+    private long liveUntilNs = startNs;
     private final Supplier<CompletableFuture<?>> authorizer;
     private CompletableFuture<?> authorization;
 
@@ -33,6 +41,7 @@ final class Subscriber {
             types.add(EventType.STATION);
         }
         station = types.contains(EventType.STATION) ? exchange.getParameter("station") : "";
+        user = exchange.getUser().name();
         response = exchange.request().response();
         authorizer = exchange.authorizer();
         authorization = authorizer.get();
@@ -57,8 +66,33 @@ final class Subscriber {
         return true;
     }
 
-    Future<Void> writeEvents(Buffer events) {
+    boolean isClosed() {
+        return response.closed() || response.ended();
+    }
+
+    void markCaughtUp() {
+        liveUntilNs = System.nanoTime() + MAX_LIVE_LAG_NS;
+    }
+
+    /** Returns whether the stream was at the end of the log recently. Otherwise it replays history. */
+    boolean isLive() {
+        return System.nanoTime() - liveUntilNs < 0;
+    }
+
+    /** Returns whether the client has read everything so far, and lacks a part of {@code publication}. */
+    boolean canReceive(Publication publication) {
+        return !isWritePending
+                && !isClosed()
+                && publication.startNs() - startNs >= 0
+                && (lastRound != publication.round() || cursor < publication.lastVersion());
+    }
+
+    /** Writes {@code parts}, of which the last must not be empty. */
+    Future<Void> writeEvents(List<Buffer> parts) {
         isWritePending = true;
-        return response.write(events).andThen(result -> isWritePending = false);
+        parts.subList(0, parts.size() - 1).stream()
+                .filter(part -> part.length() > 0)
+                .forEach(response::write);
+        return response.write(parts.getLast()).andThen(result -> isWritePending = false);
     }
 }

@@ -46,12 +46,15 @@ final class AdministrationRoutes {
                         AdminChange.class),
                 Route.define(GET, "/v1/changes", "List the proposals that await approval")
                         .replyWithList(
-                                AdminChange.class, exchange -> context.readState(InterlockState::getProposedChanges)),
+                                AdminChange.class,
+                                exchange -> context.readState(exchange, InterlockState::getProposedChanges)),
                 Route.define(GET, "/v1/rules", "Get the configured rule modes; other rules have their default")
-                        .replyWith(RuleModes.class, exchange -> context.readState(InterlockState::getRuleModes)),
+                        .replyWith(
+                                RuleModes.class, exchange -> context.readState(exchange, InterlockState::getRuleModes)),
                 Route.define(GET, "/v1/sensor-outages", "List the voltage sensors that are out of service")
                         .replyWithList(
-                                SensorOutage.class, exchange -> context.readState(InterlockState::getSensorOutages)));
+                                SensorOutage.class,
+                                exchange -> context.readState(exchange, InterlockState::getSensorOutages)));
     }
 
     static List<Route> createUserRoutes(RouteContext context) {
@@ -59,7 +62,7 @@ final class AdministrationRoutes {
                 Route.define(GET, "/v1/me", "Get the authenticated user")
                         .replyWith(User.class, exchange -> completedFuture(exchange.getUser())),
                 Route.define(GET, "/v1/users", "List the users with their roles and stations")
-                        .replyWithList(User.class, exchange -> context.readState(InterlockState::getUsers)),
+                        .replyWithList(User.class, exchange -> context.readState(exchange, InterlockState::getUsers)),
                 context.defineLoggedRequest(
                         Route.define(POST, "/v1/tokens", "Register the SHA-256 hash of another token of your own")
                                 .setAccess(Access.LOCAL_USER),
@@ -73,7 +76,8 @@ final class AdministrationRoutes {
                 Route.define(GET, "/v1/tokens", "List your tokens or, as an administrator, all tokens")
                         .replyWithList(
                                 Token.class,
-                                exchange -> context.readState(state -> listTokens(state, exchange.getUser()))));
+                                exchange ->
+                                        context.readState(exchange, state -> listTokens(state, exchange.getUser()))));
     }
 
     private static List<Token> listTokens(InterlockState state, User user) {

@@ -9,6 +9,7 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.protocol.http.MemberAddress;
+import io.interlock.replica.Backup;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaStatus;
 import io.interlock.server.http.routing.Content;
@@ -73,13 +74,7 @@ final class ClusterRoutes {
     }
 
     private CompletableFuture<?> downloadBackup(Exchange exchange) {
-        return context.downloads()
-                .streamResponse(
-                        exchange,
-                        GZIP,
-                        output -> service.createBackup()
-                                .thenApplyAsync(
-                                        Downloads.createStage(backup -> backup.writeTo(output)), context.workers()));
+        return context.downloads().streamResponse(exchange, GZIP, service::createBackup, Backup::writeTo);
     }
 
     private CompletableFuture<Content> checkReadiness() {

@@ -48,16 +48,17 @@ final class CommandRoutes {
                         .acceptJson(WhatIfRequest.class)
                         .replyWith(WhatIfResult.class, exchange -> {
                             WhatIfRequest request = exchange.bindBody(WhatIfRequest.class);
-                            return context.readStateCopy(state -> state.previewCommand(request));
+                            return context.readState(exchange, state -> state.previewCommand(request));
                         }),
                 Route.define(GET, "/v1/permits", "List the issued, dispatched and in-doubt permits")
                         .replyWithList(
-                                Permit.class, exchange -> context.readState(InterlockState::getOutstandingPermits)),
+                                Permit.class,
+                                exchange -> context.readState(exchange, InterlockState::getOutstandingPermits)),
                 Route.define(GET, "/v1/permits/{permitId}", "Get an outstanding or ended permit")
                         .replyWith(Permit.class, exchange -> {
                             String id = exchange.getParameter("permitId");
                             return context.service()
-                                    .findPermit(id)
+                                    .findPermit(exchange.getUser().name(), id)
                                     .thenApply(permit ->
                                             permit.orElseThrow(() -> RejectedException.createNotFound("permit", id)));
                         }));
@@ -75,7 +76,8 @@ final class CommandRoutes {
                         RuleOverride.class),
                 Route.define(GET, "/v1/overrides", "List the requested and approved overrides")
                         .replyWithList(
-                                RuleOverride.class, exchange -> context.readState(InterlockState::getOverrides)));
+                                RuleOverride.class,
+                                exchange -> context.readState(exchange, InterlockState::getOverrides)));
     }
 
     static List<Route> createTagRoutes(RouteContext context) {
@@ -94,6 +96,6 @@ final class CommandRoutes {
                         Request.RemoveTag.class,
                         Tag.class),
                 Route.define(GET, "/v1/tags", "List the tags and portable earths")
-                        .replyWithList(Tag.class, exchange -> context.readState(InterlockState::getTags)));
+                        .replyWithList(Tag.class, exchange -> context.readState(exchange, InterlockState::getTags)));
     }
 }

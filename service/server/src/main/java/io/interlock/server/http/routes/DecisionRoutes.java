@@ -56,14 +56,14 @@ final class DecisionRoutes {
     private CompletableFuture<Decision> getDecision(Exchange exchange) {
         String id = exchange.getParameter("decisionId");
         return context.service()
-                .findDecision(id)
+                .findDecision(exchange.getUser().name(), id)
                 .thenApply(decision -> decision.orElseThrow(() -> RejectedException.createNotFound("decision", id)));
     }
 
     private CompletableFuture<Content> searchDecisions(Exchange exchange) {
         Integer limit = exchange.parseParameter("limit", "an integer", Integer::valueOf);
         DecisionQuery query = parseQuery(exchange, requireNonNullElse(limit, DEFAULT_LIMIT));
-        return context.service().queryArchive(archive -> Content.encodeJson(archive.searchDecisions(query)));
+        return context.readArchive(exchange, archive -> archive.searchDecisions(query));
     }
 
     private CompletableFuture<?> exportDecisions(Exchange exchange) {
@@ -75,9 +75,8 @@ final class DecisionRoutes {
                 .streamResponse(
                         exchange,
                         mediaType,
-                        output -> context.service()
-                                .queryArchive(Downloads.createStage(
-                                        archive -> format.writeDecisions(archive, query, output))));
+                        () -> context.service().queryArchive(exchange.getUser().name(), archive -> archive),
+                        (archive, output) -> format.writeDecisions(archive, query, output));
     }
 
     private static DecisionQuery parseQuery(Exchange exchange, int limit) {

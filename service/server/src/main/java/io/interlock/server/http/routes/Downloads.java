@@ -2,6 +2,7 @@ package io.interlock.server.http.routes;
 
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.ProblemException;
+import io.interlock.server.http.routing.SharedQuota;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
@@ -11,45 +12,44 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Streams responses of any size from a worker thread, which blocks while the client is slow. */
+/** Streams responses of any size from a thread each, which blocks while the client is slow. */
 final class Downloads {
-    private static final int MAX_CONCURRENT_DOWNLOADS = 2;
+    private static final int MAX_CONCURRENT_DOWNLOADS = 4;
     private static final int CHUNK_BYTES = 64 << 10;
     private static final long WRITE_TIMEOUT_SECONDS = 30;
 
-    private final Semaphore slots = new Semaphore(MAX_CONCURRENT_DOWNLOADS);
+    private final SharedQuota quota = new SharedQuota(MAX_CONCURRENT_DOWNLOADS);
 
-    /** Ends the response when the future of {@code writer} completes. An error before the first chunk keeps its status. */
-    CompletableFuture<?> streamResponse(
-            Exchange exchange, String mediaType, Function<OutputStream, CompletableFuture<?>> writer) {
-        if (!slots.tryAcquire()) {
-            throw new ProblemException(429, MAX_CONCURRENT_DOWNLOADS + " downloads are already in progress");
+    /** Writes the result of {@code query} and ends the response. An error before the first chunk keeps its status. */
+    <T> CompletableFuture<?> streamResponse(
+            Exchange exchange, String mediaType, Supplier<CompletableFuture<T>> query, ContentWriter<T> writer) {
+        String user = exchange.getUser().name();
+        if (!quota.tryAcquire(user, 1)) {
+            throw new ProblemException(429, "Too many downloads are in progress");
         }
         HttpServerResponse response =
                 exchange.request().response().setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, mediaType);
-        return writer.apply(new BufferedOutputStream(new ResponseStream(response), CHUNK_BYTES))
-                .whenComplete((result, error) -> slots.release())
+        return query.get()
+                .thenAcceptAsync(
+                        source -> writeResponse(source, writer, response),
+                        Thread.ofPlatform().name("download").daemon()::start)
+                .whenComplete((result, error) -> quota.release(user, 1))
                 .thenRun(response::end);
     }
 
-    /** Adapts {@code writer} to a stage of a future. The stage returns its argument. */
-    static <T> Function<T, T> createStage(ContentWriter<T> writer) {
-        return source -> {
-            try {
-                writer.writeContent(source);
-                return source;
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        };
+    private static <T> void writeResponse(T source, ContentWriter<T> writer, HttpServerResponse response) {
+        try {
+            writer.writeContent(source, new BufferedOutputStream(new ResponseStream(response), CHUNK_BYTES));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     interface ContentWriter<T> {
-        void writeContent(T source) throws IOException;
+        void writeContent(T source, OutputStream output) throws IOException;
     }
 
     private static final class ResponseStream extends OutputStream {

@@ -2,7 +2,6 @@ package io.interlock.server.http.routes;
 
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import io.interlock.console.diagram.StationDiagram;
 import io.interlock.console.diagram.StationLayout;
@@ -22,6 +21,7 @@ import io.interlock.protocol.http.GridColoring;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
+import io.interlock.replica.QueryClass;
 import io.interlock.server.http.events.EventHub;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
@@ -41,16 +41,17 @@ final class GridRoutes {
     List<Route> createRoutes(EventHub eventHub) {
         return List.of(
                 Route.define(GET, "/v1/stations", "Summarize every station at one version")
-                        .replyWith(GridOverview.class, exchange -> readView(view -> view.getOverview(null))),
+                        .replyWith(GridOverview.class, exchange -> readView(exchange, view -> view.getOverview(null))),
                 Route.define(GET, "/v1/coloring", "Get the color of every section at one version")
-                        .replyWith(GridColoring.class, exchange -> readView(view -> view.getColoring(null))),
+                        .replyWith(GridColoring.class, exchange -> readView(exchange, view -> view.getColoring(null))),
                 Route.define(
                                 GET,
                                 "/v1/stations/{station}/coloring",
                                 "Get a station's colors, readings, permits and tags")
                         .replyWith(
                                 StationColoring.class,
-                                exchange -> readView(view -> view.getStation(exchange.getParameter("station")))),
+                                exchange ->
+                                        readView(exchange, view -> view.getStation(exchange.getParameter("station")))),
                 Route.define(
                                 GET,
                                 "/v1/stations/{station}/diagram",
@@ -58,7 +59,8 @@ final class GridRoutes {
                         .replyWith(StationDiagram.class, this::drawStation),
                 Route.define(GET, "/v1/links", "List the age and gateways of every station link")
                         .replyWithList(
-                                StationLink.class, exchange -> context.readState(InterlockState::getStationLinks)),
+                                StationLink.class,
+                                exchange -> context.readState(exchange, InterlockState::getStationLinks)),
                 Route.define(GET, "/v1/search", "Find stations and equipment by name or id")
                         .addQueryParameter(
                                 "text", "Words that must all occur in the name, the id or the station's name.")
@@ -76,29 +78,35 @@ final class GridRoutes {
                         .replyWith(Plan.class, this::createPlan));
     }
 
-    private CompletableFuture<Content> readView(Function<GridView, ?> query) {
-        return context.readStateCopy(state -> query.apply(new GridView(state)));
+    private CompletableFuture<Content> readView(Exchange exchange, Function<GridView, ?> query) {
+        return context.readState(exchange, state -> query.apply(new GridView(state)));
     }
 
     private CompletableFuture<Content> drawStation(Exchange exchange) {
         String station = exchange.getParameter("station");
-        return context.readModel(
-                (model, hash) -> StationLayout.drawStation(model, hash, GridView.requireStation(model, station)));
+        return context.readState(
+                exchange,
+                state -> StationLayout.drawStation(
+                        state.getModel(),
+                        state.getEncodedModel().hash(),
+                        GridView.requireStation(state.getModel(), station)));
     }
 
     private CompletableFuture<Content> searchModel(Exchange exchange) {
         String text = exchange.getParameter("text");
-        return context.readModel((model, hash) -> ModelSearch.findElements(model, text));
+        return context.readState(exchange, state -> ModelSearch.findElements(state.getModel(), text));
     }
 
     private CompletableFuture<Content> checkSchedule(Exchange exchange) {
-        return supplyAsync(() -> ScheduleFiles.parseSchedule(exchange.body().getBytes()), context.workers())
-                .thenCompose(
-                        schedule -> context.readStateCopy(state -> ScheduleChecker.checkSchedule(state, schedule)));
+        return context.readState(
+                exchange,
+                QueryClass.STUDY,
+                state -> ScheduleChecker.checkSchedule(
+                        state, ScheduleFiles.parseSchedule(exchange.body().getBytes())));
     }
 
     private CompletableFuture<Content> createPlan(Exchange exchange) {
         PlanRequest request = exchange.bindBody(PlanRequest.class);
-        return context.readStateCopy(state -> Planner.createPlan(state, request));
+        return context.readState(exchange, QueryClass.STUDY, state -> Planner.createPlan(state, request));
     }
 }

@@ -69,12 +69,8 @@ final class ModelRoutes {
                 .streamResponse(
                         exchange,
                         ApiHeaders.JSON,
-                        output -> context.service()
-                                .queryState(Consistency.LINEARIZABLE, query)
-                                .thenApplyAsync(
-                                        Downloads.createStage(
-                                                model -> Json.getMapper().writeValue(output, decoder.apply(model))),
-                                        context.workers()));
+                        () -> context.service().queryState(exchange.getUser().name(), Consistency.LINEARIZABLE, query),
+                        (model, output) -> Json.getMapper().writeValue(output, decoder.apply(model)));
     }
 
     private CompletableFuture<Resource> proposeModel(Exchange exchange) {

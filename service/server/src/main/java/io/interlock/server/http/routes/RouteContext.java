@@ -1,12 +1,12 @@
 package io.interlock.server.http.routes;
 
+import io.interlock.archive.Archive;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
-import io.interlock.core.model.GridModel;
 import io.interlock.core.state.InterlockState;
+import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaService;
-import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** What the routes share: the replica, worker threads for parsing and encoding, and the ways to read and write state. */
@@ -42,22 +41,16 @@ record RouteContext(ReplicaService service, Executor workers, Downloads download
         return service.submitRequest(new Submission(exchange.getUser().name(), request));
     }
 
-    /** Runs a short {@code query} with an immutable result on the state thread. */
-    CompletableFuture<Content> readState(Function<InterlockState, ?> query) {
-        return service.queryState(Consistency.LINEARIZABLE, query).thenApplyAsync(Content::encodeJson, workers);
+    /** Runs {@code query}, which takes milliseconds, on a copy of the state. */
+    CompletableFuture<Content> readState(Exchange exchange, Function<InterlockState, ?> query) {
+        return readState(exchange, QueryClass.INTERACTIVE, query);
     }
 
-    /** Runs a long {@code query} on a copy of the state. */
-    CompletableFuture<Content> readStateCopy(Function<InterlockState, ?> query) {
-        return service.queryStateCopy(Consistency.LINEARIZABLE, query.andThen(Content::encodeJson));
+    CompletableFuture<Content> readState(Exchange exchange, QueryClass queryClass, Function<InterlockState, ?> query) {
+        return service.queryStateCopy(exchange.getUser().name(), queryClass, query.andThen(Content::encodeJson));
     }
 
-    /** Runs {@code query} on a worker, with the active model and its hash. */
-    CompletableFuture<Content> readModel(BiFunction<GridModel, String, ?> query) {
-        return service.queryState(
-                        Consistency.LINEARIZABLE,
-                        state -> Map.entry(
-                                state.getModel(), state.getEncodedModel().hash()))
-                .thenApplyAsync(active -> Content.encodeJson(query.apply(active.getKey(), active.getValue())), workers);
+    CompletableFuture<Content> readArchive(Exchange exchange, Function<Archive, ?> query) {
+        return service.queryArchive(exchange.getUser().name(), query.andThen(Content::encodeJson));
     }
 }

@@ -4,11 +4,11 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 
 /** Buffers request bodies, within a limit for each request and a limit for all partly received ones together. */
 final class BodyReader {
-    private static final int MAX_TOTAL_BYTES = 320 << 20;
+    /** One user gets half, which exceeds the largest model upload. */
+    private static final long MAX_TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 5;
 
     /** Bodies up to this size do not count toward the total, so that uploads never cause a command to be shed. */
     private static final int UNCOUNTED_BYTES = 4 << 10;
@@ -18,10 +18,10 @@ final class BodyReader {
 
     private static final long MIN_BYTES_PER_MS = 1_000;
 
-    private final Semaphore availableBytes = new Semaphore(MAX_TOTAL_BYTES);
+    private final SharedQuota quota = new SharedQuota(MAX_TOTAL_BYTES);
 
     /** Must run on the event loop of {@code request}. */
-    CompletableFuture<Buffer> readBody(HttpServerRequest request, Route route) {
+    CompletableFuture<Buffer> readBody(HttpServerRequest request, Route route, String client) {
         if (route.requestBody() == null) {
             request.resume();
             return CompletableFuture.completedFuture(Buffer.buffer());
@@ -42,7 +42,7 @@ final class BodyReader {
             int newLength = body.length() + chunk.length();
             if (newLength > maxBytes) {
                 result.completeExceptionally(new ProblemException(413, "The body exceeds " + maxBytes + " bytes"));
-            } else if (availableBytes.tryAcquire(countBytes(newLength) - countBytes(body.length()))) {
+            } else if (quota.tryAcquire(client, countBytes(newLength) - countBytes(body.length()))) {
                 body.appendBuffer(chunk);
             } else {
                 result.completeExceptionally(new ProblemException(429, "Too many uploads are in progress"));
@@ -54,7 +54,7 @@ final class BodyReader {
         request.resume();
         return result.whenComplete((value, error) -> {
             vertx.cancelTimer(timerId);
-            availableBytes.release(countBytes(body.length()));
+            quota.release(client, countBytes(body.length()));
         });
     }
 

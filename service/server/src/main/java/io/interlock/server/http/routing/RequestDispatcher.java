@@ -12,6 +12,7 @@ import io.interlock.server.http.routing.Route.Access;
 import io.interlock.server.http.routing.RouteMatcher.Match;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -42,6 +43,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
     private final Supplier<String> roleSupplier;
     private final HttpMetrics metrics;
     private final BodyReader bodyReader = new BodyReader();
+    private final ResponseQuota responseQuota = new ResponseQuota();
 
     public RequestDispatcher(
             List<Route> routes,
@@ -116,7 +118,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         authorized
                 .thenComposeAsync(
                         user -> bodyReader
-                                .readBody(request, route)
+                                .readBody(request, route, identifyClient(request, user))
                                 .thenApply(
                                         body -> new Exchange(request, parameters, user.orElse(null), authorizer, body)),
                         eventLoop)
@@ -128,13 +130,26 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                                 discardBody(request);
                                 sendProblem(response, error);
                             } else if (!response.headWritten() && !response.closed()) {
-                                sendContent(
-                                        response,
-                                        reply instanceof Content content ? content : Content.encodeJson(reply));
+                                sendReply(identifyClient(request, authorized.join()), response, reply);
                             }
                             metrics.recordResponse(route, response.getStatusCode(), System.nanoTime() - startNs, reply);
                         },
                         eventLoop);
+    }
+
+    private static String identifyClient(HttpServerRequest request, Optional<User> user) {
+        return user.map(User::name)
+                .orElseGet(() -> "address " + request.remoteAddress().hostAddress());
+    }
+
+    /** Only a read yields {@link Content}, so the reply to a logged request is never withheld. */
+    private void sendReply(String client, HttpServerResponse response, Object reply) {
+        if (!(reply instanceof Content content)) {
+            sendContent(response, Content.encodeJson(reply));
+        } else if (!responseQuota.tryWrite(
+                client, response, content.body().length(), () -> sendContent(response, content))) {
+            sendProblem(response, new ProblemException(429, "Too many bytes of earlier responses are unread"));
+        }
     }
 
     private CompletableFuture<Optional<User>> authorizeRequest(@Nullable String header, Route route) {
@@ -211,7 +226,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                 new Content(Problem.MEDIA_TYPE, Buffer.buffer(Json.write(problem))));
     }
 
-    private static void sendContent(HttpServerResponse response, Content content) {
-        response.putHeader(HttpHeaders.CONTENT_TYPE, content.mediaType()).end(content.body());
+    private static Future<Void> sendContent(HttpServerResponse response, Content content) {
+        return response.putHeader(HttpHeaders.CONTENT_TYPE, content.mediaType()).end(content.body());
     }
 }

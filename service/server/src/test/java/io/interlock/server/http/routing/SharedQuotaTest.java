@@ -1,25 +1,25 @@
-package io.interlock.server.http;
+package io.interlock.server.http.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class ConnectionLimiterTest {
-    private final ConnectionLimiter limiter = new ConnectionLimiter(100);
+class SharedQuotaTest {
+    private final SharedQuota quota = new SharedQuota(100);
 
     @Test
     void floodingAddressLeavesConnectionsForOthers() {
         assertThat(countAdmittedConnections("first")).isEqualTo(50);
-        limiter.releaseConnection("first");
+        quota.release("first", 1);
         assertThat(countAdmittedConnections("first")).isEqualTo(1);
         assertThat(countAdmittedConnections("second")).isEqualTo(25);
-        assertThat(limiter.tryAdmitConnection("third")).isTrue();
+        assertThat(quota.tryAcquire("third", 1)).isTrue();
     }
 
     private long countAdmittedConnections(String address) {
         return IntStream.range(0, 200)
-                .filter(attempt -> limiter.tryAdmitConnection(address))
+                .filter(attempt -> quota.tryAcquire(address, 1))
                 .count();
     }
 }
