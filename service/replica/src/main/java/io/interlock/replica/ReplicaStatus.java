@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param detail why it is not ready, the start-up task that is still running, or empty
  * @param stateAgeMs an upper bound on the age of its last applied entry, or null if none is known
  * @param verificationMismatchCount the logged decisions that this process checked again with another result
+ * @param formatLevel the format level that the cluster writes
+ * @param upgradeBlockers the members that keep it below {@code supportedFormatLevel}; complete only on the leader
  */
 public record ReplicaStatus(
         String id,
@@ -29,4 +31,7 @@ public record ReplicaStatus(
         int freshStationCount,
         int outstandingPermitCount,
         long verificationMismatchCount,
-        List<ReplicationStatus.Member> members) {}
+        List<ReplicationStatus.Member> members,
+        int formatLevel,
+        int supportedFormatLevel,
+        List<String> upgradeBlockers) {}

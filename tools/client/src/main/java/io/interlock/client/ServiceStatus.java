@@ -1,5 +1,6 @@
 package io.interlock.client;
 
+import io.interlock.core.format.FormatLevel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,16 @@ public record ServiceStatus(
         int freshStationCount,
         int outstandingPermitCount,
         long verificationMismatchCount,
-        List<Member> members) {
+        List<Member> members,
+        int formatLevel,
+        int supportedFormatLevel,
+        List<String> upgradeBlockers) {
+    public ServiceStatus {
+        // A replica of level 1 reports neither field.
+        formatLevel = Math.max(formatLevel, FormatLevel.OLDEST);
+        supportedFormatLevel = Math.max(supportedFormatLevel, FormatLevel.OLDEST);
+    }
+
     /** A member of the cluster. Only the leader reports {@code lagEntries}. */
     public record Member(String replicaId, String address, boolean isVoter, long lagEntries) {}
 }

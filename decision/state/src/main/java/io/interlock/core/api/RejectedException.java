@@ -1,6 +1,7 @@
 package io.interlock.core.api;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.format.FormatLevelException;
 
 /** Carries a {@link Rejection}. */
 public final class RejectedException extends InvalidInputException {
@@ -27,6 +28,11 @@ public final class RejectedException extends InvalidInputException {
 
     public static RejectedException createConflict(String message) {
         return new RejectedException(Rejection.Kind.CONFLICT, message);
+    }
+
+    public static RejectedException createUpgradePending(FormatLevelException cause) {
+        return createConflict(
+                cause.getMessage() + " until every replica is upgraded; 'interlock status' names the remaining ones");
     }
 
     public Rejection getRejection() {

@@ -9,6 +9,7 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.User;
+import io.interlock.core.format.FormatConverter;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.IdIndex;
@@ -42,6 +43,8 @@ final class AdminDecider {
     AdminChange proposeModel(Request.ProposeModel request) {
         DecisionContext.requireCapacity(
                 "model awaiting approval", state.getProposedModels().size(), MAX_PROPOSED_MODEL_COUNT);
+        FormatConverter.requireLevel(
+                state.models.getCompiledModel(request.model()).getGrid().getDefinition(), state.getFormatLevel());
         AdminAction action = new AdminAction.ActivateModel(
                 request.model().hash(), state.getEncodedModel().hash());
         return createChange(action, request.model(), request.justification());

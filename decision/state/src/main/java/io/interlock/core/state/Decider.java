@@ -4,6 +4,7 @@ import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
+import io.interlock.core.format.FormatConverter;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -90,7 +91,7 @@ public final class Decider {
                         "User '" + account.user().name() + "' repeats the name or a token of another user");
             }
         }
-        emitEntry(bootstrap);
+        emitUnconverted(bootstrap);
     }
 
     /** Starts a new incarnation on a state that may lack committed entries. */
@@ -100,6 +101,13 @@ public final class Decider {
         }
         requireGreaterIncarnation(restore.incarnation());
         emitEntry(restore);
+    }
+
+    /** Raises the format level to {@code supportedLevel}, which every member supports, if it is lower. */
+    public void decideUpgrade(int supportedLevel) {
+        if (state.getFormatLevel() < supportedLevel) {
+            emitUnconverted(new EntryContent.Upgrade(supportedLevel));
+        }
     }
 
     /** Emits one entry with the answer, or throws {@link RejectedException} and emits none. */
@@ -134,6 +142,10 @@ public final class Decider {
     }
 
     private void emitEntry(EntryContent content) {
+        emitUnconverted(FormatConverter.convertToLevel(content, state.getFormatLevel()));
+    }
+
+    private void emitUnconverted(EntryContent content) {
         LogEntry entry = new LogEntry(term, state.getVersion(), logTimeMs, wallTimeMs, content);
         Effects effects = state.applyEntry(entry, term);
         if (!effects.applied()) {

@@ -1,6 +1,7 @@
 package io.interlock.core.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
@@ -14,6 +15,7 @@ import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.Tokens;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.table.NetworkTables;
@@ -43,6 +45,7 @@ final class EntryApplier {
         switch (content) {
             case EntryContent.NewTerm ignored -> {}
             case EntryContent.Tick ignored -> {}
+            case EntryContent.Upgrade upgrade -> state.formatLevel = upgrade.formatLevel();
             case EntryContent.Bootstrap bootstrap -> applyBootstrap(bootstrap);
             case EntryContent.Restore restore -> {
                 state.incarnation = restore.incarnation();
@@ -72,6 +75,7 @@ final class EntryApplier {
 
     private void applyBootstrap(EntryContent.Bootstrap bootstrap) {
         state.incarnation = bootstrap.incarnation();
+        state.formatLevel = requireNonNullElse(bootstrap.formatLevel(), FormatLevel.OLDEST);
         state.ruleModes = bootstrap.rules();
         state.tables = NetworkTables.createEmpty(state.models.getCompiledModel(bootstrap.model()));
         List<UserDirectory.Credential> credentials = new ArrayList<>();

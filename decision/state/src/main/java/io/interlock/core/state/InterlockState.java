@@ -1,5 +1,7 @@
 package io.interlock.core.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Permit;
@@ -11,6 +13,8 @@ import io.interlock.core.api.Token;
 import io.interlock.core.api.User;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
+import io.interlock.core.format.FormatConverter;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
@@ -40,6 +44,7 @@ public final class InterlockState {
     UserDirectory users = UserDirectory.EMPTY;
     RuleModes ruleModes = RuleModes.DEFAULTS;
     long incarnation;
+    int formatLevel = FormatLevel.OLDEST;
 
     @Nullable
     NetworkTables tables;
@@ -59,6 +64,7 @@ public final class InterlockState {
         state.term = snapshot.term();
         state.logTimeMs = snapshot.logTimeMs();
         state.incarnation = snapshot.incarnation();
+        state.formatLevel = requireNonNullElse(snapshot.formatLevel(), FormatLevel.OLDEST);
         state.ruleModes = snapshot.ruleModes();
         state.users = new UserDirectory(snapshot.users(), snapshot.credentials());
         snapshot.overrides().forEach(state.overrides::putValue);
@@ -72,7 +78,7 @@ public final class InterlockState {
     }
 
     public StateSnapshot createSnapshot() {
-        return new StateSnapshot(
+        StateSnapshot snapshot = new StateSnapshot(
                 version,
                 term,
                 logTimeMs,
@@ -82,7 +88,9 @@ public final class InterlockState {
                 users.getCredentials(),
                 overrides.getValues(),
                 proposals.getValues(),
-                tables == null ? null : tables.createSnapshot());
+                tables == null ? null : tables.createSnapshot(),
+                formatLevel == FormatLevel.OLDEST ? null : formatLevel);
+        return FormatConverter.convertToLevel(snapshot, formatLevel);
     }
 
     public InterlockState copy() {
@@ -91,6 +99,7 @@ public final class InterlockState {
         copy.term = term;
         copy.logTimeMs = logTimeMs;
         copy.incarnation = incarnation;
+        copy.formatLevel = formatLevel;
         copy.ruleModes = ruleModes;
         copy.users = users;
         copy.overrides = overrides.copy();
@@ -115,7 +124,7 @@ public final class InterlockState {
             tables.stations().excludeJump(Math.max(0, entry.logTimeMs() - logTimeMs));
         }
         logTimeMs = Math.max(logTimeMs, entry.logTimeMs());
-        return new EntryApplier(this, new Transaction(version, logTimeMs, entry.wallTimeMs()))
+        return new EntryApplier(this, new Transaction(version, logTimeMs, entry.wallTimeMs(), formatLevel))
                 .applyContent(entry.content());
     }
 
@@ -138,6 +147,11 @@ public final class InterlockState {
 
     public long getIncarnation() {
         return incarnation;
+    }
+
+    /** Returns the {@link FormatLevel} of the entries that follow. */
+    public int getFormatLevel() {
+        return formatLevel;
     }
 
     public GridModel getModel() {

@@ -8,6 +8,8 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
+import io.interlock.core.format.FormatConverter;
+import io.interlock.core.format.FormatLevelException;
 import io.interlock.core.state.log.EntryContent;
 import java.util.function.Function;
 
@@ -26,7 +28,11 @@ final class RequestRouter {
             DecisionContext.validateText("requestId", requestId, DecisionContext.MAX_NAME_LENGTH);
         }
         try {
-            return routeRequest(context, user, submission);
+            int formatLevel = context.state().getFormatLevel();
+            FormatConverter.requireLevel(submission, formatLevel);
+            return FormatConverter.convertToLevel(routeRequest(context, user, submission), formatLevel);
+        } catch (FormatLevelException e) {
+            throw RejectedException.createUpgradePending(e);
         } catch (RejectedException e) {
             throw e;
         } catch (InvalidInputException e) {

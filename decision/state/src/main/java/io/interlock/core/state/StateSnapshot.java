@@ -2,6 +2,7 @@ package io.interlock.core.state;
 
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.User;
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.state.table.NetworkTables;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The complete replicated state as an immutable value.
  *
  * @param network null before the bootstrap entry
+ * @param formatLevel null for level 1
  */
 public record StateSnapshot(
         long version,
@@ -22,4 +24,5 @@ public record StateSnapshot(
         List<UserDirectory.Credential> credentials,
         List<RuleOverride> overrides,
         List<Proposal> proposals,
-        NetworkTables.@Nullable Snapshot network) {}
+        NetworkTables.@Nullable Snapshot network,
+        @SinceLevel(2) @Nullable Integer formatLevel) {}

@@ -16,6 +16,8 @@ import io.interlock.core.api.Role;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
+import io.interlock.core.format.FormatConverter;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
@@ -70,6 +72,10 @@ public final class TestInterlock implements ArchiveLookup {
 
     /** Creates a cluster to which no station has connected. */
     public TestInterlock(ModelDefinition definition, RuleModes modes) {
+        this(definition, modes, FormatLevel.NEWEST);
+    }
+
+    public TestInterlock(ModelDefinition definition, RuleModes modes, int formatLevel) {
         startTerm(0);
         List<EntryContent.Account> accounts = new ArrayList<>();
         Stream.of("alice", "bob", "carol").forEach(name -> accounts.add(createAccount(name, Role.OPERATOR)));
@@ -84,7 +90,7 @@ public final class TestInterlock implements ArchiveLookup {
                         List.of(definition.stations().getFirst().id()),
                         false),
                 List.of()));
-        decider.decideBootstrap(new EntryContent.Bootstrap(1, encodeModel(definition), modes, accounts));
+        decider.decideBootstrap(new EntryContent.Bootstrap(1, encodeModel(definition), modes, accounts, formatLevel));
     }
 
     public static User createUser(String name, Role role) {
@@ -117,6 +123,7 @@ public final class TestInterlock implements ArchiveLookup {
     private void commitEntry(LogEntry entry, Effects leaderEffects) {
         assertThat(DecisionVerifier.findMismatch(follower, entry)).isNull();
         assertThat(follower.applyEntry(entry, term)).isEqualTo(leaderEffects);
+        FormatConverter.requireLevel(leaderEffects.events(), follower.getFormatLevel());
         entries.add(entry);
         fieldCommands.addAll(leaderEffects.fieldCommands());
         for (Event event : leaderEffects.events()) {

@@ -1,6 +1,9 @@
 package io.interlock.gateway.uplink;
 
+import io.interlock.core.format.FormatConverter;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.codec.MessageCodec;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.transport.Cancellable;
@@ -27,6 +30,7 @@ final class ReplicaConnection implements ConnectionHandler {
     private @Nullable Connection connection;
     private boolean isFailureLogged;
     private int idleCheckCount;
+    private int formatLevel = FormatLevel.OLDEST;
 
     ReplicaConnection(String id, Uplink uplink) {
         this.id = id;
@@ -48,9 +52,16 @@ final class ReplicaConnection implements ConnectionHandler {
                 this);
     }
 
+    /** Returns the cluster's format level, as this replica last stated it. */
+    int getFormatLevel() {
+        return formatLevel;
+    }
+
+    /** Sends {@code message} at the cluster's format level, or nothing if that level lacks its type. */
     void sendMessage(GatewayToReplica message) {
-        if (connection != null) {
-            connection.send(BinaryCodec.encode(message));
+        if (connection != null && FormatConverter.hasType(message.getClass(), formatLevel)) {
+            connection.send(MessageCodec.encodeMessage(
+                    FormatConverter.convertToLevel(message, formatLevel), FormatLevel.NEWEST));
         }
     }
 
@@ -70,6 +81,7 @@ final class ReplicaConnection implements ConnectionHandler {
     @Override
     public void onOpen(Connection openedConnection) {
         connection = openedConnection;
+        formatLevel = FormatLevel.OLDEST;
         isFailureLogged = false;
         idleCheckCount = 0;
     }
@@ -77,7 +89,10 @@ final class ReplicaConnection implements ConnectionHandler {
     @Override
     public void onFrame(byte[] payload) {
         idleCheckCount = 0;
-        uplink.onMessage(this, BinaryCodec.decode(payload, ReplicaToGateway.class));
+        ReplicaToGateway message = BinaryCodec.decode(payload, ReplicaToGateway.class);
+        // A catalog is encoded in advance, and states no level.
+        formatLevel = Math.max(formatLevel, MessageCodec.readAcceptedLevel(payload));
+        uplink.onMessage(this, message);
     }
 
     @Override

@@ -64,12 +64,14 @@ public final class Uplink {
         final LogClock clock;
         LeaderHeartbeat heartbeat;
         long lastHeartbeatNs;
+        int formatLevel;
         boolean isAwaitingCatalog;
 
         Leader(ReplicaConnection connection, LeaderHeartbeat heartbeat, long nowNs) {
             this.connection = connection;
             this.heartbeat = heartbeat;
             this.lastHeartbeatNs = nowNs;
+            this.formatLevel = connection.getFormatLevel();
             this.clock = new LogClock(heartbeat.term(), heartbeat.logTimeMs(), nowNs);
         }
 
@@ -146,7 +148,10 @@ public final class Uplink {
         boolean isCatalogChanged = !heartbeat.catalogId().equals(sender.heartbeat.catalogId());
         sender.heartbeat = heartbeat;
         sender.lastHeartbeatNs = nowNs;
-        if (isCatalogChanged) {
+        // The link states that were sent at a lower level lack components, so they are sent again.
+        boolean isUpgraded = sender.formatLevel != sender.connection.getFormatLevel();
+        sender.formatLevel = sender.connection.getFormatLevel();
+        if (isCatalogChanged || isUpgraded) {
             synchronizeCatalog(sender);
         } else if (window.getBatchCount() == 0 && !sender.isAwaitingCatalog) {
             lastProgressNs = nowNs;

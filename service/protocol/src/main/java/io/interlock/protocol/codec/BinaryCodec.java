@@ -28,6 +28,7 @@ public final class BinaryCodec {
             .defaultPropertyInclusion(
                     JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
             .addModule(new RecordModule())
+            .addModule(new FormatLevelModule())
             .build();
 
     private BinaryCodec() {}

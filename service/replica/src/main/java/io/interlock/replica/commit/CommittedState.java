@@ -2,6 +2,7 @@ package io.interlock.replica.commit;
 
 import io.interlock.archive.ArchiveEntry;
 import io.interlock.archive.History;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
@@ -41,6 +42,7 @@ public final class CommittedState {
     private List<RestorePoint> restores = new ArrayList<>();
     private volatile UserDirectory publishedUsers = state.getUserDirectory();
     private volatile @Nullable GridModel publishedModel;
+    private volatile int publishedFormatLevel = FormatLevel.OLDEST;
 
     public CommittedState(ReplicaEnvironment environment) {
         this.environment = environment;
@@ -67,6 +69,11 @@ public final class CommittedState {
 
     public void addListener(CommitListener listener) {
         listeners.add(listener);
+    }
+
+    /** Returns the committed format level. Thread-safe. */
+    public int getPublishedFormatLevel() {
+        return publishedFormatLevel;
     }
 
     /** Returns the committed users. Thread-safe. */
@@ -167,6 +174,7 @@ public final class CommittedState {
     private void publishHandles() {
         publishedUsers = state.getUserDirectory();
         publishedModel = state.getModel();
+        publishedFormatLevel = state.getFormatLevel();
     }
 
     private void syncStores() {

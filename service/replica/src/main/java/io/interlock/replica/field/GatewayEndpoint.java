@@ -8,7 +8,6 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
-import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
@@ -114,6 +113,11 @@ public final class GatewayEndpoint implements CommitListener {
         if (context.committed().getState().isBootstrapped()) {
             context.environment().backgroundExecutor().execute(getCurrentCatalog()::encodeCatalog);
         }
+    }
+
+    /** Returns the format level at which gateways may send: what the cluster can log. */
+    int getFormatLevel() {
+        return context.committed().getPublishedFormatLevel();
     }
 
     void addSession(GatewaySession session) {
@@ -238,8 +242,7 @@ public final class GatewayEndpoint implements CommitListener {
 
     private static void sendCommands(List<FieldCommand> commands, Collection<GatewaySession> sessions) {
         for (FieldCommand command : commands) {
-            byte[] frame = BinaryCodec.encode(new ReplicaToGateway.DeliverCommand(command));
-            sessions.forEach(session -> session.sendFrame(frame));
+            sessions.forEach(session -> session.sendMessage(new ReplicaToGateway.DeliverCommand(command)));
         }
     }
 

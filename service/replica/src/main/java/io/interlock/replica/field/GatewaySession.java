@@ -1,6 +1,9 @@
 package io.interlock.replica.field;
 
+import io.interlock.core.format.FormatConverter;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.codec.MessageCodec;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.admission.TimeBudget;
@@ -30,6 +33,7 @@ final class GatewaySession implements ConnectionHandler {
 
     private @Nullable Connection connection;
     private String gatewayId = "";
+    private int gatewayLevel = FormatLevel.OLDEST;
     private int uncommittedBatchCount;
     private long uncommittedBytes;
     private boolean isThrottled;
@@ -61,7 +65,9 @@ final class GatewaySession implements ConnectionHandler {
     public void onFrame(byte[] payload) {
         long startNs = loop.getMonotonicTimeNs();
         silentIntervalCount = 0;
-        endpoint.handleMessage(this, BinaryCodec.decode(payload, GatewayToReplica.class), payload.length);
+        GatewayToReplica message = BinaryCodec.decode(payload, GatewayToReplica.class);
+        gatewayLevel = MessageCodec.readAcceptedLevel(payload);
+        endpoint.handleMessage(this, message, payload.length);
         long endNs = loop.getMonotonicTimeNs();
         timeBudget.chargeInterval(startNs, endNs);
         if (!isThrottled && timeBudget.isExhausted(endNs)) {
@@ -88,11 +94,20 @@ final class GatewaySession implements ConnectionHandler {
         return isReading ? ++silentIntervalCount : 0;
     }
 
-    void sendMessage(ReplicaToGateway message) {
-        sendFrame(BinaryCodec.encode(message));
+    /** Returns the format level that the gateway supports; the oldest until its first message. */
+    int getGatewayLevel() {
+        return gatewayLevel;
     }
 
-    void sendFrame(byte[] frame) {
+    /** Sends {@code message} at the gateway's format level, or nothing if that level lacks its type. */
+    void sendMessage(ReplicaToGateway message) {
+        if (FormatConverter.hasType(message.getClass(), gatewayLevel)) {
+            sendFrame(MessageCodec.encodeMessage(
+                    FormatConverter.convertToLevel(message, gatewayLevel), endpoint.getFormatLevel()));
+        }
+    }
+
+    private void sendFrame(byte[] frame) {
         if (connection != null) {
             connection.send(frame);
         }

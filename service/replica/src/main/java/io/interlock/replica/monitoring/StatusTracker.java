@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.replica.CommitListener;
@@ -14,6 +15,7 @@ import io.interlock.replica.ReplicaMetrics;
 import io.interlock.replica.ReplicaStatus;
 import io.interlock.replica.clock.LogTimeBounds;
 import io.interlock.replica.commit.CommittedState;
+import io.interlock.replica.peer.PeerLevels;
 import io.interlock.replication.ReplicationStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
@@ -31,6 +33,7 @@ public final class StatusTracker implements CommitListener {
     private final ReplicaEnvironment environment;
     private final CommittedState committed;
     private final LogTimeBounds bounds;
+    private final PeerLevels peerLevels;
     private final ReplicaMetrics metrics;
 
     private volatile StateSummary stateSummary = new StateSummary(0, 0, 0, null);
@@ -58,10 +61,15 @@ public final class StatusTracker implements CommitListener {
             long inDoubtCount) {}
 
     public StatusTracker(
-            ReplicaEnvironment environment, CommittedState committed, LogTimeBounds bounds, ReplicaMetrics metrics) {
+            ReplicaEnvironment environment,
+            CommittedState committed,
+            LogTimeBounds bounds,
+            PeerLevels peerLevels,
+            ReplicaMetrics metrics) {
         this.environment = environment;
         this.committed = committed;
         this.bounds = bounds;
+        this.peerLevels = peerLevels;
         this.metrics = metrics;
         registerGauges();
     }
@@ -146,6 +154,7 @@ public final class StatusTracker implements CommitListener {
         boolean hasQuorum = isRecent(ageMs);
         String unreadiness = explainUnreadiness(replication, hasQuorum);
         String startUpTask = describeStartUpTask();
+        int formatLevel = committed.getPublishedFormatLevel();
         return new ReplicaStatus(
                 replication.replicaId(),
                 replication.role(),
@@ -162,7 +171,13 @@ public final class StatusTracker implements CommitListener {
                 hasQuorum ? field.freshStationCount() : 0,
                 state.permitCount(),
                 (long) metrics.verificationMismatches().count(),
-                replication.members());
+                replication.members(),
+                formatLevel,
+                FormatLevel.NEWEST,
+                formatLevel < FormatLevel.NEWEST
+                        ? peerLevels.listUpgradeBlockers(
+                                replication, environment.stateLoop().getMonotonicTimeNs())
+                        : List.of());
     }
 
     public void setWarmingUp(boolean isWarmingUp) {
@@ -205,6 +220,7 @@ public final class StatusTracker implements CommitListener {
                 "replica.leader",
                 "1 if this replica leads",
                 () -> getStatus().role() == ReplicationStatus.Role.LEADER ? 1 : 0);
+        registerGauge("format.level", "Format level that the cluster writes", committed::getPublishedFormatLevel);
         registerGauge("network.version", "Version of the committed state", () -> stateSummary.networkVersion());
         registerGauge(
                 "replication.lag.seconds",

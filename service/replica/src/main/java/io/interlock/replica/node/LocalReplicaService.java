@@ -5,11 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.interlock.archive.Archive;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
+import io.interlock.core.format.FormatConverter;
+import io.interlock.core.format.FormatLevelException;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.UserDirectory;
@@ -148,6 +151,12 @@ final class LocalReplicaService implements ReplicaService {
         // The user was authenticated against the local state, which therefore must not miss an old revocation.
         if (!statusTracker.hasRecentState()) {
             return CompletableFuture.failedFuture(ServiceException.createNoQuorum());
+        }
+        try {
+            // An older leader would drop the operation without an answer.
+            FormatConverter.requireLevel(operation, context.committed().getPublishedFormatLevel());
+        } catch (FormatLevelException e) {
+            return CompletableFuture.failedFuture(RejectedException.createUpgradePending(e));
         }
         if (!limiter.tryAcquire(user, isUrgent)) {
             context.metrics().shedRequests().increment();

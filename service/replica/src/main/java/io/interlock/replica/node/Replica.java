@@ -4,8 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.format.FormatConverter;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.codec.MessageCodec;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaSettings;
@@ -20,6 +23,7 @@ import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.field.GatewayEndpoint;
 import io.interlock.replica.field.GatewayFailover;
 import io.interlock.replica.monitoring.StatusTracker;
+import io.interlock.replica.peer.PeerLevels;
 import io.interlock.replica.peer.PeerMessage;
 import io.interlock.replica.peer.PeerMessage.OperationRequest;
 import io.interlock.replica.peer.PeerMessage.OperationResponse;
@@ -51,6 +55,7 @@ public final class Replica implements LogListener {
     private final ReplicaEnvironment environment;
     private final ReplicaContext context;
     private final LogTimeBounds bounds = new LogTimeBounds();
+    private final PeerLevels peerLevels = new PeerLevels();
     private final ClockSynchronizer clockSynchronizer;
     private final OperationRouter router;
     private final OperationExecutor executor;
@@ -83,7 +88,7 @@ public final class Replica implements LogListener {
         idleChecker = new IdleChecker(loop);
         gateways = new GatewayEndpoint(context);
         gatewayFailover = new GatewayFailover(environment.log(), gateways, this::sendMessage);
-        statusTracker = new StatusTracker(environment, context.committed(), bounds, context.metrics());
+        statusTracker = new StatusTracker(environment, context.committed(), bounds, peerLevels, context.metrics());
         service = new LocalReplicaService(context, router, statusTracker);
         context.committed().addListener(gateways);
         context.committed().addListener(statusTracker);
@@ -200,6 +205,10 @@ public final class Replica implements LogListener {
             LOGGER.warn("Dropped a message of replica {}: {}", senderId, e.getMessage());
             return;
         }
+        peerLevels.recordLevel(
+                senderId,
+                MessageCodec.readAcceptedLevel(payload),
+                context.getLoop().getMonotonicTimeNs());
         handleMessage(senderId, message);
     }
 
@@ -269,6 +278,11 @@ public final class Replica implements LogListener {
     private void runTick() {
         if (sequencer != null) {
             sequencer.advanceTime();
+            if (sequencer.getSpeculativeState().getFormatLevel() < FormatLevel.NEWEST
+                    && peerLevels.canUpgrade(
+                            environment.log().getStatus(), context.getLoop().getMonotonicTimeNs())) {
+                sequencer.upgradeFormatLevel();
+            }
         }
         router.expireCalls();
         context.readBarrier().expireWaiters();
@@ -286,12 +300,18 @@ public final class Replica implements LogListener {
     }
 
     private void sendMessage(String receiverId, PeerMessage message) {
+        int formatLevel = context.committed().getPublishedFormatLevel();
         if (receiverId.equals(replicaId)) {
             handleMessage(replicaId, message);
-        } else {
+        } else if (FormatConverter.hasType(message.getClass(), formatLevel)) {
             // A response costs nearly as much to encode as to decide, and needs no order among the other messages.
             Executor encoder = message instanceof OperationResponse ? environment.encoderExecutor() : Runnable::run;
-            encoder.execute(() -> environment.log().sendMessage(receiverId, BinaryCodec.encode(message)));
+            encoder.execute(() -> environment
+                    .log()
+                    .sendMessage(
+                            receiverId,
+                            MessageCodec.encodeMessage(
+                                    FormatConverter.convertToLevel(message, formatLevel), FormatLevel.NEWEST)));
         }
     }
 

@@ -9,6 +9,7 @@ import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.state.Decider;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.telemetry.TelemetryBatch;
@@ -126,6 +127,13 @@ public final class Sequencer {
         }
         pipeline.runAfterCommit(onCommit);
         return result;
+    }
+
+    /** Logs the upgrade to the newest format level, which every member must support. */
+    public void upgradeFormatLevel() {
+        LOGGER.info("Raising the format level to {}", FormatLevel.NEWEST);
+        speculative.advanceTime().decideUpgrade(FormatLevel.NEWEST);
+        pipeline.appendOpenBatch();
     }
 
     /** Logs the expiries that are due. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.log.EntryContent;
@@ -39,6 +40,11 @@ public final class SimulatedReplicaGroup {
 
     /** Bootstraps and starts the replicas {@code r1} to {@code r<replicaCount>}. */
     public SimulatedReplicaGroup(SimulatedWorld world, int replicaCount, ModelDefinition model, RuleModes rules) {
+        this(world, replicaCount, model, rules, FormatLevel.NEWEST);
+    }
+
+    public SimulatedReplicaGroup(
+            SimulatedWorld world, int replicaCount, ModelDefinition model, RuleModes rules, int formatLevel) {
         this.world = world;
         List<EntryContent.Account> accounts = USERS.stream()
                 .map(name -> new EntryContent.Account(
@@ -46,7 +52,8 @@ public final class SimulatedReplicaGroup {
                         List.of(Tokens.hashToken(name))))
                 .toList();
         initialSnapshot = ReplicaSnapshot.encodeInitialSnapshot(
-                new EntryContent.Bootstrap(INCARNATION, ModelCodec.encodeModel(model), rules, accounts), 0);
+                new EntryContent.Bootstrap(INCARNATION, ModelCodec.encodeModel(model), rules, accounts, formatLevel),
+                0);
         IntStream.rangeClosed(1, replicaCount)
                 .mapToObj(number -> "r" + number)
                 .forEach(id -> peerAddresses.put(id, SimulatedReplica.formatPeerAddress(id)));

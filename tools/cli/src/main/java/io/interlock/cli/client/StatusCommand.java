@@ -44,6 +44,7 @@ public final class StatusCommand extends ClientCommand {
                     "FRESH STATIONS",
                     report -> report.getField(status -> status.freshStationCount() + "/" + status.stationCount()))
             .addColumn("PERMITS", report -> report.getField(ServiceStatus::outstandingPermitCount))
+            .addColumn("FORMAT", report -> report.getField(StatusCommand::describeFormatLevel))
             .addColumn(
                     "DETAIL",
                     report -> report.status() == null
@@ -60,6 +61,18 @@ public final class StatusCommand extends ClientCommand {
                     .toList();
             return printResult(reports, REPLICAS::formatRows, reports.stream().allMatch(ReplicaReport::isReady));
         });
+    }
+
+    private static String describeFormatLevel(ServiceStatus status) {
+        if (status.formatLevel() == status.supportedFormatLevel()) {
+            return String.valueOf(status.formatLevel());
+        }
+        String blockers = String.join(", ", status.upgradeBlockers());
+        return "%d (%d awaits %s)"
+                .formatted(
+                        status.formatLevel(),
+                        status.supportedFormatLevel(),
+                        blockers.isEmpty() ? "other replicas" : blockers);
     }
 
     private ReplicaReport queryReplica(String url) {

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.User;
+import io.interlock.core.format.FormatLevel;
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.telemetry.StationReport;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = EntryContent.NewTerm.class, name = "newTerm"),
     @JsonSubTypes.Type(value = EntryContent.Tick.class, name = "tick"),
+    @JsonSubTypes.Type(value = EntryContent.Upgrade.class, name = "upgrade"),
     @JsonSubTypes.Type(value = EntryContent.Bootstrap.class, name = "bootstrap"),
     @JsonSubTypes.Type(value = EntryContent.Restore.class, name = "restore"),
     @JsonSubTypes.Type(value = EntryContent.Telemetry.class, name = "telemetry"),
@@ -31,9 +34,22 @@ public sealed interface EntryContent {
     /** Advances log time only. */
     record Tick() implements EntryContent {}
 
-    /** The initial configuration of a new cluster. */
-    record Bootstrap(long incarnation, EncodedModel model, RuleModes rules, List<Account> accounts)
-            implements EntryContent {}
+    /** Raises the cluster's {@link FormatLevel}, which every member supports. */
+    @SinceLevel(2)
+    record Upgrade(int formatLevel) implements EntryContent {}
+
+    /** The initial configuration of a new cluster. {@code formatLevel} is null for level 1. */
+    record Bootstrap(
+            long incarnation,
+            EncodedModel model,
+            RuleModes rules,
+            List<Account> accounts,
+            @SinceLevel(2) @Nullable Integer formatLevel)
+            implements EntryContent {
+        public Bootstrap(long incarnation, EncodedModel model, RuleModes rules, List<Account> accounts) {
+            this(incarnation, model, rules, accounts, FormatLevel.NEWEST);
+        }
+    }
 
     /** An initial user with the hashes of the user's tokens. */
     record Account(User user, List<String> tokenHashes) {}

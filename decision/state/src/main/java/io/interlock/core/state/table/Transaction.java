@@ -10,12 +10,14 @@ public final class Transaction {
     private final long version;
     private final long logTimeMs;
     private final long wallTimeMs;
+    private final int formatLevel;
     private final List<Event> events = new ArrayList<>();
 
-    public Transaction(long version, long logTimeMs, long wallTimeMs) {
+    public Transaction(long version, long logTimeMs, long wallTimeMs, int formatLevel) {
         this.version = version;
         this.logTimeMs = logTimeMs;
         this.wallTimeMs = wallTimeMs;
+        this.formatLevel = formatLevel;
     }
 
     public long getVersion() {
@@ -24,6 +26,11 @@ public final class Transaction {
 
     public long getLogTimeMs() {
         return logTimeMs;
+    }
+
+    /** Returns the cluster's format level. An entry must have the same effects on all software that supports it. */
+    public int getFormatLevel() {
+        return formatLevel;
     }
 
     public void emitEvent(Resource resource) {

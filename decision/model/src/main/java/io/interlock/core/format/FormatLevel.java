@@ -1,0 +1,15 @@
+package io.interlock.core.format;
+
+/**
+ * The versions of the record types in log entries, snapshots and messages. A cluster writes one level, which rises once
+ * every member supports a higher one.
+ */
+public final class FormatLevel {
+    /** The level of release 1.0.0. */
+    public static final int OLDEST = 1;
+
+    /** The highest level that this software supports, at which a new cluster starts. */
+    public static final int NEWEST = 2;
+
+    private FormatLevel() {}
+}
