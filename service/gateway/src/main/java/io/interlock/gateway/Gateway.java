@@ -2,15 +2,14 @@ package io.interlock.gateway;
 
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.StationDriver;
+import io.interlock.gateway.iec104.ConnectionListener;
+import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Iec104Driver;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stationlink.StationLinkDriver;
 import io.interlock.gateway.stream.StationSession;
 import io.interlock.gateway.stream.StreamQueue;
 import io.interlock.gateway.uplink.Uplink;
-import io.interlock.iec104.link.LinkParameters;
-import io.interlock.iec104.pointlist.PointList;
-import io.interlock.iec104.pointlist.PointListCsv;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Network;
@@ -21,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -98,21 +96,15 @@ public final class Gateway implements AutoCloseable {
     }
 
     private static StationDriver createIec104Driver(
-            GatewayConfiguration.Iec104 configuration, GatewayConfiguration.Tuning tuning, Environment environment) {
-        PointList pointList = PointListCsv.readFile(configuration.pointList());
-        List<Iec104Driver.Station> stations = configuration.stations().stream()
-                .map(station -> new Iec104Driver.Station(
-                        station.plaintext() ? environment.plainNetwork() : environment.network(),
-                        station.address(),
-                        pointList.getStation(station.station()),
-                        station.getZone()))
-                .toList();
+            Iec104Configuration configuration, GatewayConfiguration.Tuning tuning, Environment environment) {
         return new Iec104Driver(
-                stations,
-                Objects.requireNonNullElse(configuration.link(), LinkParameters.DEFAULT),
+                configuration.loadOutstations(environment.network()::resolveAddress),
+                environment.network(),
+                environment.plainNetwork(),
                 tuning.getInterrogationIntervalNs(),
                 environment.random(),
-                environment.wallClock());
+                environment.wallClock(),
+                (outstation, context, loop) -> new ConnectionListener() {});
     }
 
     @Override

@@ -1,19 +1,13 @@
 package io.interlock.gateway;
 
 import static io.interlock.core.Ranges.checkNumber;
+import static io.interlock.gateway.iec104.Iec104Station.checkAddress;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.iec104.link.LinkParameters;
-import io.interlock.transport.Addresses;
+import io.interlock.gateway.iec104.Iec104Configuration;
 import java.nio.file.Path;
-import java.time.DateTimeException;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +24,7 @@ public record GatewayConfiguration(
         String stationAddress,
         Map<String, String> replicas,
         @Nullable String metricsAddress,
-        @Nullable Iec104 iec104,
+        @Nullable Iec104Configuration iec104,
         @Nullable Tuning tuning) {
     public GatewayConfiguration {
         if (replicas.isEmpty()) {
@@ -43,14 +37,6 @@ public record GatewayConfiguration(
         }
     }
 
-    private static void checkAddress(String field, String address) {
-        try {
-            Addresses.parse(address);
-        } catch (IllegalArgumentException exception) {
-            throw new InvalidInputException(field + ": " + exception.getMessage(), exception);
-        }
-    }
-
     Tuning getTuning() {
         return tuning == null ? new Tuning(null, null, null, null, null) : tuning;
     }
@@ -59,57 +45,6 @@ public record GatewayConfiguration(
     public static GatewayConfiguration of(
             String id, Path tlsDirectory, String stationAddress, Map<String, String> replicas) {
         return new GatewayConfiguration(id, tlsDirectory, stationAddress, replicas, null, null, null);
-    }
-
-    /**
-     * The IEC 60870-5-104 stations that the gateway dials.
-     *
-     * @param pointList the CSV file with the addresses of their points
-     * @param link the window sizes and timeouts; those of the standard if null
-     */
-    public record Iec104(
-            Path pointList,
-            List<Iec104Station> stations,
-            @Nullable LinkParameters link) {
-        public Iec104 {
-            Set<String> stationIds = new HashSet<>();
-            for (Iec104Station station : stations) {
-                if (!stationIds.add(station.station())) {
-                    throw new InvalidInputException("station '" + station.station() + "' is listed twice");
-                }
-            }
-        }
-    }
-
-    /**
-     * One IEC 60870-5-104 station.
-     *
-     * @param timeZone the zone of the station's time tags; UTC if null
-     * @param plaintext true to connect without TLS, for a link that is protected by other means
-     */
-    public record Iec104Station(
-            String station, String address, @Nullable String timeZone, boolean plaintext) {
-        public Iec104Station {
-            checkAddress("address", address);
-            parseZone(timeZone);
-        }
-
-        private static ZoneId parseZone(@Nullable String timeZone) {
-            try {
-                return timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone);
-            } catch (DateTimeException exception) {
-                throw new InvalidInputException(
-                        "timeZone is '" + timeZone + "', expected a zone such as UTC or Europe/London", exception);
-            }
-        }
-
-        ZoneId getZone() {
-            return parseZone(timeZone);
-        }
-
-        public static Iec104Station of(String station, String address) {
-            return new Iec104Station(station, address, null, false);
-        }
     }
 
     /**

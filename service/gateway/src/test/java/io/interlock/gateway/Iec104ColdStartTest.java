@@ -2,6 +2,8 @@ package io.interlock.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.gateway.iec104.Iec104Station;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,10 +22,7 @@ class Iec104ColdStartTest extends SimulatedGatewayTest {
     void startWithoutLeader(@TempDir Path directory) throws IOException {
         leader.term = 0;
         Path pointList = Files.writeString(directory.resolve("points.csv"), FakeOutstation.POINT_LIST);
-        startGateway(
-                new GatewayConfiguration.Iec104(
-                        pointList, List.of(new GatewayConfiguration.Iec104Station("A", "A:2404", null, false)), null),
-                null);
+        startGateway(new Iec104Configuration(pointList, List.of(Iec104Station.of("A", "A:2404")), null, null), null);
         runForMs(3000);
     }
 

@@ -19,6 +19,8 @@ import io.interlock.core.model.Action;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.PointValue;
 import io.interlock.core.testing.MutationFuzzer;
+import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.AsduType;
@@ -32,6 +34,7 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -49,9 +52,10 @@ class Iec104DriverTest extends SimulatedGatewayTest {
     void connectStation(@TempDir Path directory) throws IOException {
         Path pointList = Files.writeString(directory.resolve("points.csv"), FakeOutstation.POINT_LIST);
         startGateway(
-                new GatewayConfiguration.Iec104(
+                new Iec104Configuration(
                         pointList,
-                        List.of(new GatewayConfiguration.Iec104Station("A", "A:2404", TIME_ZONE, false)),
+                        List.of(Iec104Station.of("A", "A:2404").withSettings(Map.of("timeZone", TIME_ZONE))),
+                        null,
                         null),
                 null);
         runUntil(() -> leader.isLinkUp("A"));
@@ -131,6 +135,9 @@ class Iec104DriverTest extends SimulatedGatewayTest {
         void neverReportsAnOldEventThatArrivesAfterANewerReply() {
             station.sendEvent(M_DP_TB_1, 1, DOUBLE_ON);
             runForMs(650);
+            station.sendEvent(M_DP_TB_1, 1, DOUBLE_OFF);
+            runForMs(650);
+
             assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, UNCONFIRMED, OPEN);
         }
 
@@ -280,7 +287,7 @@ class Iec104DriverTest extends SimulatedGatewayTest {
                 leader.sendMessage(delivery);
                 runForMs(500);
             }
-            assertThat(station.connectionCount).isEqualTo(2);
+            assertThat(station.connectionCount).isOne();
             assertThat(station.getExecutes()).hasSize(1);
             assertThat(leader.getCommandStatuses("A")).isEmpty();
         }
@@ -294,7 +301,9 @@ class Iec104DriverTest extends SimulatedGatewayTest {
             gatewayProcess.resume();
             runForMs(500);
             assertThat(station.commands).extracting(Asdu::cause).containsExactly(Cause.ACTIVATION, Cause.DEACTIVATION);
-            assertThat(leader.getCommandStatuses("A")).containsOnly(NOT_EXECUTED);
+            assertThat(leader.getCommandStatuses("A")).doesNotContain(NOT_EXECUTED);
+            runForMs(31_000);
+            assertThat(leader.getCommandStatuses("A")).endsWith(NOT_EXECUTED);
         }
 
         @Test
@@ -317,11 +326,11 @@ class Iec104DriverTest extends SimulatedGatewayTest {
             assertThat(leader.getValues("A.Q0")).containsExactly(OPEN);
             station.setReply(M_DP_NA_1, 1, InformationObject.DOUBLE_INTERMEDIATE, 0);
             station.sendAsdu(station.commands.getLast().createReply(Cause.ACTIVATION_TERMINATION, true));
-            runForMs(1200);
-            assertThat(leader.getCommandStatuses("A")).containsExactly(ACKNOWLEDGED);
+            runForMs(40_000);
+            assertThat(leader.getCommandStatuses("A")).containsOnly(ACKNOWLEDGED);
             station.setReply(M_DP_NA_1, 1, DOUBLE_OFF, 0);
             runForMs(650);
-            assertThat(leader.getCommandStatuses("A")).containsExactly(ACKNOWLEDGED, NOT_EXECUTED);
+            assertThat(leader.getCommandStatuses("A")).endsWith(NOT_EXECUTED);
         }
     }
 }

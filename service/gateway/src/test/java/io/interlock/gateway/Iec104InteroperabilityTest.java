@@ -11,6 +11,8 @@ import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.PointValue;
 import io.interlock.core.telemetry.StationReport;
+import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.NettyEventLoop;
@@ -55,9 +57,11 @@ class Iec104InteroperabilityTest {
         Network network = NettyNetwork.createPlain();
         String leaderAddress = "127.0.0.1:" + findFreePort();
         leaderListener = network.listen(loop, leaderAddress, FakeLeader.FRAMING, () -> leader);
-        var iec104 = new GatewayConfiguration.Iec104(
+        var iec104 = new Iec104Configuration(
                 Files.writeString(directory.resolve("points.csv"), FakeOutstation.POINT_LIST),
-                List.of(new GatewayConfiguration.Iec104Station("A", "127.0.0.1:" + stationPort, ZONE.getId(), true)),
+                List.of(Iec104Station.of("A", "127.0.0.1:" + stationPort)
+                        .withSettings(Map.of("timeZone", ZONE.getId(), "plaintext", true))),
+                null,
                 null);
         gateway = new Gateway(
                 new GatewayConfiguration(

@@ -2,6 +2,7 @@ package io.interlock.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
 import io.interlock.transport.simulation.SimulatedProcess;
@@ -31,7 +32,7 @@ abstract class SimulatedGatewayTest {
         assertThat(world.getFrameErrors()).isEmpty();
     }
 
-    void startGateway(GatewayConfiguration.Iec104 iec104, GatewayConfiguration.Tuning tuning) {
+    void startGateway(Iec104Configuration iec104, GatewayConfiguration.Tuning tuning) {
         Network network = gatewayProcess.createNetwork(new Identity(Identity.Role.GATEWAY, "g1"));
         Gateway unused = new Gateway(
                 new GatewayConfiguration(

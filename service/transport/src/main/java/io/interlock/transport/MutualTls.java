@@ -5,6 +5,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -19,7 +21,7 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 
-/** TLS 1.3 in which both ends present a certificate of the cluster's authority that names their {@link Identity}. */
+/** TLS in which both ends present a certificate of the cluster's authority that names their {@link Identity}. */
 final class MutualTls {
     private static final long HANDSHAKE_TIMEOUT_MS = 30_000;
 
@@ -28,25 +30,48 @@ final class MutualTls {
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
             new DefaultThreadFactory("tls-handshake", true));
 
+    /** The suites of TLS 1.3, and those of TLS 1.2 with forward secrecy and authenticated encryption. */
+    private static final List<String> CIPHER_SUITES = List.of(
+            "TLS_AES_128_GCM_SHA256",
+            "TLS_AES_256_GCM_SHA384",
+            "TLS_CHACHA20_POLY1305_SHA256",
+            "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+            "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
+            "TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256",
+            "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
+            "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384",
+            "TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256");
+
+    private final TlsFiles files;
     private final SslContext serverContext;
     private final SslContext clientContext;
 
-    MutualTls(TlsFiles files) {
+    MutualTls(TlsFiles files, String... protocols) {
+        this.files = files;
         try {
             KeyManagerFactory keyManager = KeyManagers.loadKeyManager(files);
-            serverContext = buildContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), files);
+            serverContext = buildContext(
+                    SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), files, protocols);
             // The identity in the certificate is checked instead of the host name.
             clientContext = buildContext(
-                    SslContextBuilder.forClient().keyManager(keyManager).endpointIdentificationAlgorithm(null), files);
+                    SslContextBuilder.forClient().keyManager(keyManager).endpointIdentificationAlgorithm(null),
+                    files,
+                    protocols);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new UncheckedIOException(
                     "cannot load the TLS files of " + files.certificate() + ": " + e, new IOException(e));
         }
     }
 
-    private static SslContext buildContext(SslContextBuilder builder, TlsFiles files) throws SSLException {
+    MutualTls selectProtocols(String... protocols) {
+        return new MutualTls(files, protocols);
+    }
+
+    private static SslContext buildContext(SslContextBuilder builder, TlsFiles files, String[] protocols)
+            throws SSLException {
         return builder.trustManager(files.caCertificate().toFile())
-                .protocols("TLSv1.3")
+                .protocols(protocols)
+                .ciphers(CIPHER_SUITES, SupportedCipherSuiteFilter.INSTANCE)
                 .build();
     }
 

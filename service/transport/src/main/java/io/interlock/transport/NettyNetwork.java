@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -52,7 +53,7 @@ public final class NettyNetwork implements Network {
     }
 
     public static NettyNetwork createWithTls(TlsFiles files) {
-        return new NettyNetwork(new MutualTls(files));
+        return new NettyNetwork(new MutualTls(files, "TLSv1.3"));
     }
 
     /** For IEC 104 stations that have no TLS. Peers are not authenticated. */
@@ -113,6 +114,25 @@ public final class NettyNetwork implements Network {
                 }
             }));
         });
+    }
+
+    @Override
+    public String resolveAddress(String address) {
+        InetSocketAddress resolved = Addresses.resolve(Addresses.parse(address));
+        String host = resolved.isUnresolved()
+                ? resolved.getHostString().toLowerCase(Locale.ROOT)
+                : resolved.getAddress().getHostAddress();
+        return host + ":" + resolved.getPort();
+    }
+
+    @Override
+    public Network allowTls12() {
+        return selectProtocols("TLSv1.3", "TLSv1.2");
+    }
+
+    /** Returns a network with the same identity that negotiates only the TLS versions {@code protocols}. */
+    public NettyNetwork selectProtocols(String... protocols) {
+        return tls == null ? this : new NettyNetwork(tls.selectProtocols(protocols));
     }
 
     /** Hands an accepted channel to {@code loop}, or closes it before any TLS work if its address is over a limit. */

@@ -28,4 +28,14 @@ public interface Network {
      * {@link ConnectionHandler#onClose} without {@link ConnectionHandler#onOpen}.
      */
     void connect(EventLoop loop, String address, Identity expectedPeer, Framing framing, ConnectionHandler handler);
+
+    /** Returns a form of {@code address} that is equal for all names of one socket. May block for a name lookup. */
+    default String resolveAddress(String address) {
+        return address;
+    }
+
+    /** Returns a network with the same identity that also negotiates TLS 1.2, with ECDHE and AEAD cipher suites only. */
+    default Network allowTls12() {
+        return this;
+    }
 }

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.gateway.GatewayConfiguration;
+import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointListCsv;
 import io.interlock.protocol.codec.Json;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record ExternalStations(ObjectNode content, PointList pointList) {
     /** Reads and validates {@code file} and its point list. */
     static ExternalStations readFile(Path file, ModelDefinition model) {
-        var configuration = Json.read(file, GatewayConfiguration.Iec104.class);
+        var configuration = Json.read(file, Iec104Configuration.class);
         PointList allRows = PointListCsv.readFile(configuration.pointList());
         PointList pointList = new PointList(new LinkedHashMap<>());
         for (var station : configuration.stations()) {

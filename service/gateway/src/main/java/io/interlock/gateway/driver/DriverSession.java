@@ -11,12 +11,14 @@ import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The part of a station connection that all protocols share: its life cycle, its stream, the rate limit and error
+ * The part of a station connection that all protocols share: its life cycle, its streams, the rate limit and error
  * reporting. The abstract methods run on the session's event loop while the connection is open. An {@link
  * InvalidInputException} from them closes this connection only.
  */
@@ -36,7 +38,7 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     private final long timerIntervalNs;
     private final ReadThrottle throttle;
     private @Nullable Connection connection;
-    private @Nullable ChangeStream stream;
+    private final Map<String, ChangeStream> streamsByStation = new LinkedHashMap<>();
     private Cancellable timer = () -> {};
     private long frameTokenCount;
 
@@ -58,7 +60,7 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     protected abstract void handleCommand(FieldCommand command, long nowNs);
 
     /** Runs once, after either end has closed the connection. */
-    protected void handleClose() {}
+    protected void handleClose(String reason, boolean isClosedByPeer) {}
 
     /** Sends an error to the station, if the protocol has a message for that. */
     protected void sendError(String message, boolean isFatal) {}
@@ -85,7 +87,7 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     public final void onClose(String reason) {
         if (connection != null) {
             LOGGER.info("The link to station {} closed: {}", sanitizeText(getStation()), sanitizeText(reason));
-            releaseResources();
+            releaseResources(sanitizeText(reason), true);
         }
     }
 
@@ -133,18 +135,22 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     }
 
     protected final @Nullable ChangeStream getStream() {
-        return stream;
+        return streamsByStation.get(getStation());
     }
 
-    /** Replaces the session's stream with one that starts from {@code image}, after event {@code sequence}. */
+    /** Replaces a station's stream with one that starts from {@code image}, after event {@code sequence}. */
     protected final ChangeStream startStream(ChangeStream.Header header, long sequence, PointImage image) {
         StationPoints catalogEntry = context.cluster().get().stations().get(header.station());
         if (catalogEntry == null) {
             throw new InvalidInputException("station '" + header.station() + "' is not in the model");
         }
-        endStream();
+        ChangeStream previous = streamsByStation.get(header.station());
+        if (previous != null) {
+            previous.endStream();
+        }
         frameTokenCount += (long) TOKENS_PER_DECLARED_POINT * image.getPointCount();
-        stream = new ChangeStream(header, sequence, image, this, context.queue());
+        ChangeStream stream = new ChangeStream(header, sequence, image, this, context.queue());
+        streamsByStation.put(header.station(), stream);
         stream.applyCatalog(catalogEntry);
         return stream;
     }
@@ -155,14 +161,8 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
                 timerIntervalNs, () -> runIfOpen(() -> handleTimer(loop.getMonotonicTimeNs())));
     }
 
-    private void endStream() {
-        if (stream != null) {
-            stream.endStream();
-            stream = null;
-        }
-    }
-
-    private void runIfOpen(Runnable action) {
+    /** Runs {@code action} unless the connection is closed, and closes it on {@link InvalidInputException}. */
+    protected final void runIfOpen(Runnable action) {
         if (connection == null) {
             return;
         }
@@ -188,20 +188,21 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     private void closeConnection(String reason) {
         if (connection != null) {
             connection.close(reason);
-            releaseResources();
+            releaseResources(reason, false);
         }
     }
 
-    private void releaseResources() {
+    private void releaseResources(String reason, boolean isClosedByPeer) {
         connection = null;
         timer.cancel();
-        endStream();
+        streamsByStation.values().forEach(ChangeStream::endStream);
+        streamsByStation.clear();
         context.openSessions().remove(this);
-        handleClose();
+        handleClose(reason, isClosedByPeer);
     }
 
     /** Makes text that may come from a station safe for one line of the log. */
-    private static String sanitizeText(String text) {
+    public static String sanitizeText(String text) {
         String shortened = text.length() <= MAX_MESSAGE_LENGTH ? text : text.substring(0, MAX_MESSAGE_LENGTH) + "...";
         return ControlCharacters.replaceWithQuestionMarks(shortened);
     }

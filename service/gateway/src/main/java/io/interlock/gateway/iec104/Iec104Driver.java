@@ -2,13 +2,10 @@ package io.interlock.gateway.iec104;
 
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.StationDriver;
-import io.interlock.iec104.link.LinkParameters;
-import io.interlock.iec104.pointlist.PointList.StationAddresses;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Network;
 import java.time.InstantSource;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -17,25 +14,33 @@ import java.util.random.RandomGenerator;
  * Dials IEC 60870-5-104 stations as their controlling station.
  *
  * @param random the source of epochs, shared by all event loops
- * @param wallClock used only for the time tags of commands
+ * @param wallClock used only for the time tags of commands and clock synchronization
  */
 public record Iec104Driver(
-        List<Station> stations,
-        LinkParameters linkParameters,
+        List<Outstation> outstations,
+        Network tlsNetwork,
+        Network plainNetwork,
         long interrogationIntervalNs,
         RandomGenerator random,
-        InstantSource wallClock)
+        InstantSource wallClock,
+        ConnectionListener.Factory listenerFactory)
         implements StationDriver {
-    /** A station at {@code socketAddress} ({@code host:port}) on {@code network}. */
-    public record Station(Network network, String socketAddress, StationAddresses addresses, ZoneId timeZone) {}
-
     @Override
     public Cancellable start(DriverContext context) {
         List<StationDialer> dialers = new ArrayList<>();
-        for (Station station : stations) {
+        boolean needsTls12 = outstations.stream()
+                .anyMatch(outstation -> outstation.getSettings().allowsTls12());
+        Network tls12Network = needsTls12 ? tlsNetwork.allowTls12() : tlsNetwork;
+        for (Outstation outstation : outstations) {
+            Network secureNetwork = outstation.getSettings().allowsTls12() ? tls12Network : tlsNetwork;
             EventLoop loop =
                     context.loops().get(dialers.size() % context.loops().size());
-            StationDialer dialer = new StationDialer(context, loop, this, station);
+            StationDialer dialer = new StationDialer(
+                    context,
+                    loop,
+                    this,
+                    outstation,
+                    outstation.getSettings().plaintext() ? plainNetwork : secureNetwork);
             dialers.add(dialer);
             dialer.scheduleAttempt();
         }

@@ -7,37 +7,43 @@ import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Identity;
+import io.interlock.transport.Network;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Dials one station while the model has it, with a new session for each connection. An attempt is abandoned after t0.
+ * Dials one outstation while the model has one of its stations, with a new session for each connection. An attempt is abandoned after t0.
  * The random delay before each attempt spreads the handshakes and interrogations of many stations over time.
  *
  * <p>A gateway without a catalog already connects, and starts the session once the catalog arrives. After a power cut
  * the TLS handshakes then overlap the start of the replicas.
  */
 final class StationDialer implements Cancellable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StationDialer.class);
+
     private static final long MIN_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1100);
 
     private final DriverContext context;
     private final EventLoop loop;
     private final Iec104Driver driver;
-    private final Iec104Driver.Station station;
-    private final Identity identity;
+    private final Outstation outstation;
+    private final Network network;
+    private final List<StationMonitor> monitors;
+    private final ConnectionListener listener;
     private volatile boolean isCancelled;
-    private boolean isFailureLogged;
 
-    StationDialer(DriverContext context, EventLoop loop, Iec104Driver driver, Iec104Driver.Station station) {
+    /** The certificate may name any station of the outstation, so each failed attempt is followed by the next one. */
+    private int expectedStationIndex;
+
+    StationDialer(DriverContext context, EventLoop loop, Iec104Driver driver, Outstation outstation, Network network) {
         this.context = context;
         this.loop = loop;
         this.driver = driver;
-        this.station = station;
-        this.identity = new Identity(Identity.Role.STATION, station.addresses().station());
+        this.outstation = outstation;
+        this.network = network;
+        monitors = outstation.stations().stream().map(StationMonitor::new).toList();
+        listener = driver.listenerFactory().createListener(outstation, context, loop);
     }
 
     void scheduleAttempt() {
@@ -53,23 +59,40 @@ final class StationDialer implements Cancellable {
         if (isCancelled) {
             return;
         }
-        if (hasCatalog() && !context.cluster().get().stations().containsKey(identity.id())) {
+        List<String> stationIds = outstation.listStationIds();
+        if (hasCatalog()
+                && stationIds.stream().noneMatch(context.cluster().get().stations()::containsKey)) {
             scheduleAttempt();
             return;
         }
         Attempt attempt = new Attempt();
         attempt.timeout = loop.schedule(
-                TimeUnit.SECONDS.toNanos(driver.linkParameters().t0Seconds()), () -> attempt.onClose("t0 expired"));
-        station.network().connect(loop, station.socketAddress(), identity, LinkLayer.FRAMING, attempt);
+                TimeUnit.SECONDS.toNanos(outstation.getLinkParameters().t0Seconds()),
+                () -> attempt.onClose("t0 expired"));
+        Identity identity = new Identity(Identity.Role.STATION, stationIds.get(expectedStationIndex));
+        network.connect(loop, outstation.getSettings().address(), identity, LinkLayer.FRAMING, attempt);
     }
 
     private boolean hasCatalog() {
         return !context.cluster().get().stations().isEmpty();
     }
 
+    private void reportFailure(String reason) {
+        boolean isHandshakeFailure = !outstation.getSettings().plaintext() && !reason.startsWith("cannot connect");
+        String problem = isHandshakeFailure
+                ? "no TLS connection (" + reason
+                        + "); check the station's certificate, or set minTlsVersion to \"1.2\" if it lacks TLS 1.3, or plaintext if it lacks TLS"
+                : reason + "; check address";
+        // Reporting one attempt of each round keeps the text constant.
+        if (expectedStationIndex == 0) {
+            monitors.forEach(monitor -> monitor.setProblem(problem));
+        }
+        expectedStationIndex = (expectedStationIndex + 1) % monitors.size();
+    }
+
     private final class Attempt implements ConnectionHandler {
         private Cancellable timeout = () -> {};
-        private @Nullable Iec104Session session;
+        private @Nullable Iec104Connection session;
         private @Nullable Connection idleConnection;
         private boolean isEnded;
 
@@ -85,8 +108,8 @@ final class StationDialer implements Cancellable {
                 timeout = loop.schedule(driver.interrogationIntervalNs(), () -> onOpen(connection));
                 return;
             }
-            isFailureLogged = false;
-            session = new Iec104Session(context, loop, driver, station);
+
+            session = new Iec104Connection(context, loop, driver, outstation, monitors, listener);
             session.onOpen(connection);
         }
 
@@ -108,9 +131,8 @@ final class StationDialer implements Cancellable {
             timeout.cancel();
             if (session != null) {
                 session.onClose(reason);
-            } else if (!isFailureLogged) {
-                isFailureLogged = true;
-                LOGGER.warn("Station {} is unreachable, retrying: {}", identity.id(), reason);
+            } else {
+                reportFailure(reason);
             }
             scheduleAttempt();
         }

@@ -6,6 +6,7 @@ import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIAT
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
 
 import io.interlock.gateway.stream.RawValue;
+import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.protocol.station.StationProtocol;
@@ -15,26 +16,47 @@ final class ValueDecoder {
 
     private ValueDecoder() {}
 
-    static int decodeValue(PointAddress point, InformationObject object) {
-        if (!object.hasGoodQuality(point.type().getUntaggedType())) {
+    static int decodeValue(PointAddress point, AsduType type, InformationObject object) {
+        if (!object.hasGoodQuality(type)) {
             return RawValue.getBadQuality(point.type().isSensor());
         }
         return switch (point.type()) {
-            case DOUBLE -> decodeDoublePoint(object);
-            case SINGLE -> object.isOn() ? SWITCH_STATE_CLOSED_VALUE : SWITCH_STATE_OPEN_VALUE;
-            case SINGLE_INVERTED -> object.isOn() ? SWITCH_STATE_OPEN_VALUE : SWITCH_STATE_CLOSED_VALUE;
+            case DOUBLE -> decodeDoublePoint(object, false);
+            case DOUBLE_INVERTED -> decodeDoublePoint(object, true);
+            case SINGLE_PAIR -> toPosition(object.isOn() == (object.address() == point.address()));
+            case SINGLE -> toPosition(object.isOn());
+            case SINGLE_INVERTED -> toPosition(!object.isOn());
             case FLOAT -> toVolts(point, Float.intBitsToFloat(object.value()));
             case SCALED -> toVolts(point, (short) object.value());
             case NORMALIZED -> toVolts(point, (short) object.value() / InformationObject.NORMALIZED_RANGE);
-            case OVERFLOW ->
+            case OVERFLOW, PASS_THROUGH ->
                 throw new IllegalArgumentException("point '" + point.point() + "' is not a switch or sensor");
         };
     }
 
-    private static int decodeDoublePoint(InformationObject object) {
+    /** Combines the positions that the two contacts of a pair indicate, as a double point would. */
+    static int combineContacts(int byClosedContact, int byOpenContact) {
+        int badQuality = RawValue.getBadQuality(false);
+        if (byClosedContact == byOpenContact) {
+            return byClosedContact;
+        }
+        if (byClosedContact == RawValue.UNCONFIRMED || byOpenContact == RawValue.UNCONFIRMED) {
+            return RawValue.UNCONFIRMED;
+        }
+        if (byClosedContact == badQuality || byOpenContact == badQuality) {
+            return badQuality;
+        }
+        return byClosedContact == SWITCH_STATE_OPEN_VALUE ? SWITCH_STATE_INTERMEDIATE_VALUE : SWITCH_STATE_FAULTY_VALUE;
+    }
+
+    static int toPosition(boolean isClosed) {
+        return isClosed ? SWITCH_STATE_CLOSED_VALUE : SWITCH_STATE_OPEN_VALUE;
+    }
+
+    private static int decodeDoublePoint(InformationObject object, boolean isInverted) {
         return switch (object.getDoubleState()) {
-            case InformationObject.DOUBLE_OFF -> SWITCH_STATE_OPEN_VALUE;
-            case InformationObject.DOUBLE_ON -> SWITCH_STATE_CLOSED_VALUE;
+            case InformationObject.DOUBLE_OFF -> toPosition(isInverted);
+            case InformationObject.DOUBLE_ON -> toPosition(!isInverted);
             case InformationObject.DOUBLE_INTERMEDIATE -> SWITCH_STATE_INTERMEDIATE_VALUE;
             default -> SWITCH_STATE_FAULTY_VALUE;
         };

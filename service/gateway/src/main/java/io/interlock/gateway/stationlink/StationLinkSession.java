@@ -63,7 +63,7 @@ final class StationLinkSession extends DriverSession {
     }
 
     @Override
-    protected void handleClose() {
+    protected void handleClose(String reason, boolean isClosedByPeer) {
         limiter.removeSession(station, this);
     }
 

@@ -14,16 +14,18 @@ public record Asdu(
     /** The qualifier of a general (station) interrogation. */
     public static final int GENERAL_INTERROGATION = 20;
 
+    public static final int MAX_INTERROGATION_GROUP = 16;
+
     public static Asdu of(AsduType type, int cause, int commonAddress, List<InformationObject> objects) {
         return new Asdu(type, cause, false, false, 0, commonAddress, objects);
     }
 
-    public static Asdu createGeneralInterrogation(int commonAddress) {
+    public static Asdu createInterrogation(int commonAddress, int qualifier) {
         return of(
                 AsduType.C_IC_NA_1,
                 Cause.ACTIVATION,
                 commonAddress,
-                List.of(new InformationObject(0, GENERAL_INTERROGATION, 0, 0)));
+                List.of(new InformationObject(0, qualifier, 0, 0)));
     }
 
     /** Returns this request mirrored with another cause. */

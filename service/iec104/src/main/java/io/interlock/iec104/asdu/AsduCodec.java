@@ -68,12 +68,22 @@ public final class AsduCodec {
         int commonAddress = readInt(buffer, 2);
         return new Asdu(
                 type,
-                causeOctet & ~(TEST_BIT | NEGATIVE_BIT),
+                readCause(bytes),
                 (causeOctet & NEGATIVE_BIT) != 0,
                 (causeOctet & TEST_BIT) != 0,
                 originatorAddress,
                 commonAddress,
                 readObjects(buffer, type, objectCount, isSequence));
+    }
+
+    /** Returns the cause of transmission of an ASDU of any type, whose header must be complete. */
+    public static int readCause(byte[] bytes) {
+        return Byte.toUnsignedInt(bytes[2]) & ~(TEST_BIT | NEGATIVE_BIT);
+    }
+
+    /** Returns the common address of an ASDU of any type, whose header must be complete. */
+    public static int readCommonAddress(byte[] bytes) {
+        return readInt(ByteBuffer.wrap(bytes, HEADER_BYTES - 2, 2), 2);
     }
 
     private static List<InformationObject> readObjects(

@@ -23,19 +23,14 @@ public record InformationObject(int address, int value, int quality, long timeTa
     /** The S/E bit of a command. */
     public static final int SELECT = 0x80;
 
+    /** The offset of the qualifier (QU) in a command. */
+    public static final int COMMAND_QUALIFIER_SHIFT = 2;
+
     /** IV (invalid), NT (not topical), SB (substituted) and BL (blocked). */
     private static final int QUALITY_MASK = 0xF0;
 
     /** OV exists only in a QDS. In a SIQ or DIQ this bit is part of the state. */
     private static final int OVERFLOW = 0x01;
-
-    /** Returns the state bits of a single or double command. */
-    public static int encodeCommandState(AsduType commandType, boolean isOn) {
-        if (commandType == AsduType.C_SC_TA_1) {
-            return isOn ? 1 : 0;
-        }
-        return isOn ? DOUBLE_ON : DOUBLE_OFF;
-    }
 
     /** Returns the state of a single point or command. */
     public boolean isOn() {
@@ -52,6 +47,7 @@ public record InformationObject(int address, int value, int quality, long timeTa
     }
 
     public boolean hasGoodQuality(AsduType type) {
-        return (type.hasQualityOctet ? quality & (QUALITY_MASK | OVERFLOW) : value & QUALITY_MASK) == 0;
+        return type == AsduType.M_ME_ND_1
+                || (type.hasQualityOctet ? quality & (QUALITY_MASK | OVERFLOW) : value & QUALITY_MASK) == 0;
     }
 }

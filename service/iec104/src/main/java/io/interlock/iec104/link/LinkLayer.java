@@ -45,6 +45,7 @@ public final class LinkLayer {
     private long startSentNs;
     private long testSentNs;
     private boolean isTestOutstanding;
+    private boolean hasReceivedAsdu;
 
     /** The controlling end dials and starts data transfer; the controlled end is the station. */
     public enum Role {
@@ -82,6 +83,11 @@ public final class LinkLayer {
     /** Returns true if {@link #sendAsdu} would transmit at once. */
     public boolean isWindowOpen() {
         return isStarted() && unacknowledgedSendTimesNs.size() < parameters.k();
+    }
+
+    /** Returns the number of transmitted I-frames that the peer has not acknowledged. */
+    public int getUnacknowledgedCount() {
+        return unacknowledgedSendTimesNs.size();
     }
 
     /** Transmits {@code asdu}, or queues it until the window opens. */
@@ -156,6 +162,11 @@ public final class LinkLayer {
         if (!isStarted()) {
             throw new InvalidInputException("an I-frame arrived while data transfer is " + state);
         }
+        // Some stations number their first I-frame 1.
+        if (!hasReceivedAsdu && sequence == 1 && role == Role.CONTROLLING) {
+            receiveSequence = sequence;
+        }
+        hasReceivedAsdu = true;
         if (sequence != receiveSequence) {
             throw new InvalidInputException(
                     "the send sequence number is " + sequence + ", expected " + receiveSequence);

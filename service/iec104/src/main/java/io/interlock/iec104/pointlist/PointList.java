@@ -1,32 +1,63 @@
 package io.interlock.iec104.pointlist;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.iec104.asdu.AsduType;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /** The IEC 104 addresses of the model's switches and sensors, by station id. */
 public record PointList(SequencedMap<String, StationAddresses> stations) {
-    /** The object address of a command that does not exist. */
+    /** The address of an object that does not exist. */
     public static final int NO_ADDRESS = 0;
 
     /** The addresses of one station. */
-    public record StationAddresses(String station, int commonAddress, List<PointAddress> points) {}
+    public record StationAddresses(String station, List<PointAddress> points) {}
 
     /**
      * The addresses of one point.
      *
+     * @param address the monitored object; for {@link PointType#SINGLE_PAIR}, the closed contact
+     * @param openAddress the open contact of a {@link PointType#SINGLE_PAIR}
      * @param kvPerUnit the factor from a measured value to kV; 0 unless the point is a sensor
      * @param synchronizeAddress the command that closes under supervision of the synchro-check relay
      */
     public record PointAddress(
             String point,
             PointType type,
+            int commonAddress,
             int address,
+            int openAddress,
             double kvPerUnit,
-            AsduType commandType,
+            CommandType commandType,
             int commandAddress,
-            int synchronizeAddress) {}
+            int synchronizeAddress) {
+        /** Returns a point with one monitored object and no command. */
+        public static PointAddress createMonitored(
+                String point, PointType type, int commonAddress, int address, double kvPerUnit) {
+            return new PointAddress(
+                    point,
+                    type,
+                    commonAddress,
+                    address,
+                    NO_ADDRESS,
+                    kvPerUnit,
+                    CommandType.DOUBLE,
+                    NO_ADDRESS,
+                    NO_ADDRESS);
+        }
+
+        public List<Integer> listMonitoredAddresses() {
+            return listPresentAddresses(address, openAddress);
+        }
+
+        public List<Integer> listCommandAddresses() {
+            return listPresentAddresses(commandAddress, synchronizeAddress);
+        }
+
+        private static List<Integer> listPresentAddresses(Integer... addresses) {
+            return Stream.of(addresses).filter(address -> address != NO_ADDRESS).toList();
+        }
+    }
 
     public StationAddresses getStation(String station) {
         StationAddresses addresses = stations.get(station);

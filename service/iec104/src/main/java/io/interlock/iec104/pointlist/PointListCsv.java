@@ -4,9 +4,9 @@ import static io.interlock.iec104.pointlist.PointList.NO_ADDRESS;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.asdu.AsduCodec;
-import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointList.StationAddresses;
+import io.interlock.protocol.codec.CsvRows;
 import io.interlock.protocol.codec.CsvTable;
 import io.interlock.protocol.codec.CsvTable.Row;
 import io.interlock.protocol.codec.FileAccess;
@@ -36,17 +36,20 @@ public final class PointListCsv {
     private static final String TYPE = "type";
     private static final String COMMON_ADDRESS = "common_address";
     private static final String ADDRESS = "address";
+    private static final String OPEN_ADDRESS = "open_address";
     private static final String KV_PER_UNIT = "kv_per_unit";
     private static final String COMMAND_ADDRESS = "command_address";
     private static final String SYNCHRONIZE_ADDRESS = "synchronize_address";
     private static final String COMMAND_TYPE = "command_type";
 
     private static final Pattern INTEGER = Pattern.compile("\\+?(\\d{1,9})(?:[.,]0{1,2})?");
+    private static final Pattern OCTETS = Pattern.compile("(\\d{1,3})\\.(\\d{1,3})\\.(\\d{1,3})");
+
+    /** Matches 1.000.200, whose zero padding after the first part suggests thousands separators, but not 10.100.200. */
+    private static final Pattern MILLIONS = Pattern.compile("(?=.*\\.0)[1-9]\\d?\\.\\d{3}\\.\\d{3}");
+
     private static final Pattern DECIMAL = Pattern.compile("\\+?(?:\\d{0,12}[.,])?\\d{1,20}(?:[eE][+-]?\\d{1,2})?");
     private static final Pattern THOUSANDS_OR_DECIMAL = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
-
-    /** An id that a spreadsheet would evaluate as a formula is written with one more leading apostrophe. */
-    private static final Pattern FORMULA_START = Pattern.compile("'*[=+@-]");
 
     private final SequencedMap<String, StationAddresses> stations = new LinkedHashMap<>();
     private final Map<String, Long> lineNumbersByElement = new HashMap<>();
@@ -70,9 +73,7 @@ public final class PointListCsv {
     }
 
     public static byte[] formatTable(PointList pointList) {
-        StringBuilder text = new StringBuilder();
-        appendRow(
-                text,
+        StringBuilder text = new StringBuilder(formatCells(
                 STATION,
                 POINT,
                 TYPE,
@@ -81,46 +82,44 @@ public final class PointListCsv {
                 KV_PER_UNIT,
                 COMMAND_ADDRESS,
                 SYNCHRONIZE_ADDRESS,
-                COMMAND_TYPE);
+                COMMAND_TYPE,
+                OPEN_ADDRESS));
         for (StationAddresses station : pointList.stations().values()) {
-            for (PointAddress point : station.points()) {
-                appendRow(
-                        text,
-                        escapeId(station.station()),
-                        escapeId(point.point()),
-                        point.type().getName(),
-                        station.commonAddress(),
-                        point.address(),
-                        point.type().isSensor() ? formatDecimal(point.kvPerUnit()) : "",
-                        formatAddress(point.commandAddress()),
-                        formatAddress(point.synchronizeAddress()),
-                        point.commandType() == AsduType.C_SC_TA_1 ? "single" : "");
-            }
+            station.points().forEach(point -> text.append(formatRow(station.station(), point)));
         }
         return text.toString().getBytes(StandardCharsets.UTF_8);
     }
 
+    /** Returns the canonical line of {@code point}, which does not depend on how a spreadsheet saved it. */
+    public static String formatRow(String station, PointAddress point) {
+        return formatCells(
+                CsvRows.escapeCell(station),
+                CsvRows.escapeCell(point.point()),
+                point.type().getName(),
+                point.commonAddress(),
+                formatAddress(point.address()),
+                point.type().isSensor() ? formatDecimal(point.kvPerUnit()) : "",
+                formatAddress(point.commandAddress()),
+                formatAddress(point.synchronizeAddress()),
+                point.commandType() == CommandType.DOUBLE
+                        ? ""
+                        : point.commandType().getName(),
+                formatAddress(point.openAddress()));
+    }
+
     private void addRow(Row row) {
-        String stationId = unescapeId(row.getRequired(STATION));
-        int commonAddress = parseInteger(row, COMMON_ADDRESS, MAX_COMMON_ADDRESS);
-        StationAddresses station =
-                stations.computeIfAbsent(stationId, id -> new StationAddresses(id, commonAddress, new ArrayList<>()));
-        if (station.commonAddress() != commonAddress) {
-            throw createCellError(
-                    row,
-                    COMMON_ADDRESS,
-                    station.commonAddress() + " as in the earlier rows of station '" + stationId + "'");
-        }
+        String stationId = CsvRows.unescapeCell(row.getRequired(STATION));
         PointAddress point = parsePoint(row);
-        checkUnique(row, "point '" + point.point() + "' of station '" + stationId + "'");
-        checkUnique(row, "address " + point.address() + " of station '" + stationId + "'");
+        String suffix = " of station '" + stationId + "'";
+        String prefix = "in common address " + point.commonAddress() + ", ";
+        checkUnique(row, "point '" + point.point() + "'" + suffix);
         // Some stations give a command the address of its position, so the two directions are checked separately.
-        for (int address : new int[] {point.commandAddress(), point.synchronizeAddress()}) {
-            if (address != NO_ADDRESS) {
-                checkUnique(row, "command address " + address + " of station '" + stationId + "'");
-            }
-        }
-        station.points().add(point);
+        point.listMonitoredAddresses().forEach(address -> checkUnique(row, prefix + "address " + address + suffix));
+        point.listCommandAddresses()
+                .forEach(address -> checkUnique(row, prefix + "command address " + address + suffix));
+        stations.computeIfAbsent(stationId, id -> new StationAddresses(id, new ArrayList<>()))
+                .points()
+                .add(point);
     }
 
     private void checkUnique(Row row, String element) {
@@ -141,41 +140,86 @@ public final class PointListCsv {
                                     .map(PointType::getName)
                                     .toList());
         }
+        boolean isPassThrough = type == PointType.PASS_THROUGH;
         return new PointAddress(
-                unescapeId(row.getRequired(POINT)),
+                CsvRows.unescapeCell(row.getRequired(POINT)),
                 type,
-                parseInteger(row, ADDRESS, AsduCodec.MAX_OBJECT_ADDRESS),
+                parseCommonAddress(row),
+                parseRequiredAddress(row, ADDRESS, type, !isPassThrough),
+                parseRequiredAddress(row, OPEN_ADDRESS, type, type == PointType.SINGLE_PAIR),
                 type.isSensor() ? parseFactor(row) : 0,
-                parseCommandType(row),
-                parseCommandAddress(row, COMMAND_ADDRESS, type),
+                isPassThrough ? CommandType.DOUBLE : parseCommandType(row),
+                isPassThrough
+                        ? parseObjectAddress(row, COMMAND_ADDRESS)
+                        : parseCommandAddress(row, COMMAND_ADDRESS, type),
                 parseCommandAddress(row, SYNCHRONIZE_ADDRESS, type));
     }
 
-    private static AsduType parseCommandType(Row row) {
+    private static CommandType parseCommandType(Row row) {
         return switch (CsvTable.normalizeName(row.get(COMMAND_TYPE))) {
-            case "", "double", "cdcta1", "59" -> AsduType.C_DC_TA_1;
-            case "single", "cscta1", "58" -> AsduType.C_SC_TA_1;
-            default -> throw createCellError(row, COMMAND_TYPE, "double (C_DC_TA_1) or single (C_SC_TA_1)");
+            case "", "double", "cdcta1", "59", "cdcna1", "46" -> CommandType.DOUBLE;
+            case "doubleinverted" -> CommandType.DOUBLE_INVERTED;
+            case "single", "cscta1", "58", "cscna1", "45" -> CommandType.SINGLE;
+            default -> throw createCellError(row, COMMAND_TYPE, "double, double_inverted or single");
         };
     }
 
     private static int parseCommandAddress(Row row, String column, PointType type) {
-        if (row.get(column).isEmpty()) {
-            return NO_ADDRESS;
-        }
-        if (!type.isSwitch()) {
-            throw createCellError(row, column, "an empty cell for type " + type.getName());
-        }
-        return parseInteger(row, column, AsduCodec.MAX_OBJECT_ADDRESS);
+        return row.get(column).isEmpty() ? NO_ADDRESS : parseRequiredAddress(row, column, type, type.isSwitch());
     }
 
-    private static int parseInteger(Row row, String column, int maximum) {
-        Matcher matcher = INTEGER.matcher(row.getRequired(column));
-        int value = matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;
-        if (value < 1 || value > maximum) {
-            throw createCellError(row, column, "an integer from 1 to " + maximum + " without separators");
+    /** Requires an address if {@code isUsedByType}, and an empty cell otherwise. */
+    private static int parseRequiredAddress(Row row, String column, PointType type, boolean isUsedByType) {
+        if (isUsedByType) {
+            return parseObjectAddress(row, column);
+        }
+        if (!row.get(column).isEmpty()) {
+            throw createCellError(row, column, "an empty cell for type " + type.getName());
+        }
+        return NO_ADDRESS;
+    }
+
+    private static int parseObjectAddress(Row row, String column) {
+        String cell = row.getRequired(column);
+        Matcher octets = OCTETS.matcher(cell);
+        int address =
+                octets.matches() && !MILLIONS.matcher(cell).matches() ? combineOctets(octets) : parseInteger(cell);
+        if (address < 1 || address > AsduCodec.MAX_OBJECT_ADDRESS) {
+            throw createCellError(
+                    row,
+                    column,
+                    "an integer from 1 to " + AsduCodec.MAX_OBJECT_ADDRESS
+                            + " without separators, or three octets such as 10.2.3, high octet first");
+        }
+        return address;
+    }
+
+    /** Returns 0 if a part exceeds one octet. */
+    private static int combineOctets(Matcher octets) {
+        int address = 0;
+        for (int group = 1; group <= octets.groupCount(); group++) {
+            int octet = Integer.parseInt(octets.group(group));
+            if (octet > 0xFF) {
+                return 0;
+            }
+            address = (address << Byte.SIZE) | octet;
+        }
+        return address;
+    }
+
+    private static int parseCommonAddress(Row row) {
+        int value = parseInteger(row.getRequired(COMMON_ADDRESS));
+        if (value < 1 || value > MAX_COMMON_ADDRESS) {
+            throw createCellError(
+                    row, COMMON_ADDRESS, "an integer from 1 to " + MAX_COMMON_ADDRESS + " without separators");
         }
         return value;
+    }
+
+    /** Returns 0 if {@code cell} is not an integer. */
+    private static int parseInteger(String cell) {
+        Matcher matcher = INTEGER.matcher(cell);
+        return matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;
     }
 
     private static double parseFactor(Row row) {
@@ -195,8 +239,8 @@ public final class PointListCsv {
         return row.createError("column \"" + column + "\" is \"" + row.get(column) + "\", expected " + expected);
     }
 
-    private static void appendRow(StringBuilder text, Object... cells) {
-        text.append(CSVFormat.EXCEL.format(cells)).append('\n');
+    private static String formatCells(Object... cells) {
+        return CSVFormat.EXCEL.format(cells) + "\n";
     }
 
     private static String formatAddress(int address) {
@@ -206,13 +250,5 @@ public final class PointListCsv {
     private static String formatDecimal(double value) {
         String text = BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
         return THOUSANDS_OR_DECIMAL.matcher(text).matches() ? text + "0" : text;
-    }
-
-    private static String escapeId(String id) {
-        return FORMULA_START.matcher(id).lookingAt() ? "'" + id : id;
-    }
-
-    private static String unescapeId(String cell) {
-        return cell.startsWith("'") && FORMULA_START.matcher(cell).lookingAt() ? cell.substring(1) : cell;
     }
 }

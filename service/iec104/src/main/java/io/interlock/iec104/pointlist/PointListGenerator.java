@@ -3,10 +3,10 @@ package io.interlock.iec104.pointlist;
 import static io.interlock.iec104.pointlist.PointList.NO_ADDRESS;
 
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointList.StationAddresses;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,25 +22,22 @@ public final class PointListGenerator {
 
     /** Gives a generated {@code station} the point with which it signals lost events. */
     public static void addOverflowPoint(StationAddresses station) {
-        station.points()
-                .add(new PointAddress(
-                        station.station() + " event buffer",
-                        PointType.OVERFLOW,
-                        station.points().size() + 1,
-                        0,
-                        AsduType.C_DC_TA_1,
-                        NO_ADDRESS,
-                        NO_ADDRESS));
+        List<PointAddress> points = station.points();
+        points.add(PointAddress.createMonitored(
+                station.station() + " event buffer",
+                PointType.OVERFLOW,
+                points.getFirst().commonAddress(),
+                points.size() + 1,
+                0));
     }
 
     /** Omits the stations that have no point. */
     public static PointList generatePointList(ModelDefinition model) {
         PointList pointList = new PointList(new LinkedHashMap<>());
+        Map<String, Integer> commonAddresses = new HashMap<>();
         for (ModelDefinition.Station station : model.stations()) {
-            int commonAddress = pointList.stations().size() % PointListCsv.MAX_COMMON_ADDRESS + 1;
-            pointList
-                    .stations()
-                    .put(station.id(), new StationAddresses(station.id(), commonAddress, new ArrayList<>()));
+            commonAddresses.put(station.id(), commonAddresses.size() % PointListCsv.MAX_COMMON_ADDRESS + 1);
+            pointList.stations().put(station.id(), new StationAddresses(station.id(), new ArrayList<>()));
         }
         for (ModelDefinition.Switch device : model.switches()) {
             List<PointAddress> points = pointList.getStation(device.station()).points();
@@ -48,20 +45,25 @@ public final class PointListGenerator {
             points.add(new PointAddress(
                     device.id(),
                     PointType.DOUBLE,
+                    Objects.requireNonNull(commonAddresses.get(device.station())),
                     address,
+                    NO_ADDRESS,
                     0,
-                    AsduType.C_DC_TA_1,
+                    CommandType.DOUBLE,
                     COMMAND_OFFSET + address,
                     device.synchroCheck() ? SYNCHRONIZE_OFFSET + address : NO_ADDRESS));
         }
         Map<String, String> stationsByNode = model.nodes().stream()
                 .collect(Collectors.toMap(ModelDefinition.Node::id, ModelDefinition.Node::station));
         for (ModelDefinition.VoltageSensor sensor : model.voltageSensors()) {
-            List<PointAddress> points = pointList
-                    .getStation(Objects.requireNonNull(stationsByNode.get(sensor.node())))
-                    .points();
-            points.add(new PointAddress(
-                    sensor.id(), PointType.FLOAT, points.size() + 1, 1, AsduType.C_DC_TA_1, NO_ADDRESS, NO_ADDRESS));
+            String station = Objects.requireNonNull(stationsByNode.get(sensor.node()));
+            List<PointAddress> points = pointList.getStation(station).points();
+            points.add(PointAddress.createMonitored(
+                    sensor.id(),
+                    PointType.FLOAT,
+                    Objects.requireNonNull(commonAddresses.get(station)),
+                    points.size() + 1,
+                    1));
         }
         pointList.stations().values().removeIf(station -> station.points().isEmpty());
         return pointList;

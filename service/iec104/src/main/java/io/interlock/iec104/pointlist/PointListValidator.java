@@ -37,7 +37,7 @@ public final class PointListValidator {
         Map<String, PointAddress> missingPoints = new LinkedHashMap<>();
         expectedStation.points().forEach(point -> missingPoints.put(point.point(), point));
         for (PointAddress point : station.points()) {
-            if (point.type() == PointType.OVERFLOW) {
+            if (!point.type().isInModel()) {
                 continue;
             }
             PointAddress expected = missingPoints.remove(point.point());
@@ -57,7 +57,13 @@ public final class PointListValidator {
     }
 
     private void checkSwitch(String element, PointAddress point, PointAddress expected) {
-        if (point.type() != PointType.DOUBLE) {
+        if (point.type() == PointType.DOUBLE_INVERTED
+                && point.commandType() == CommandType.DOUBLE
+                && point.commandAddress() != NO_ADDRESS) {
+            addWarning(
+                    element + " has type double_inverted but command_type double; check the polarity of its command");
+        }
+        if (point.type() == PointType.SINGLE || point.type() == PointType.SINGLE_INVERTED) {
             addWarning(element + " is a single point, which reports a contact in travel as an end position");
         }
         if (point.commandAddress() == NO_ADDRESS) {

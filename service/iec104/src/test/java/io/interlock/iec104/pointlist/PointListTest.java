@@ -8,7 +8,6 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.testing.MutationFuzzer;
-import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointList.StationAddresses;
 import io.interlock.iec104.pointlist.PointListValidator.Finding;
@@ -42,12 +41,14 @@ class PointListTest {
                 id,
                 new StationAddresses(
                         id,
-                        1,
                         List.of(
+                                PointAddress.createMonitored(id, PointType.SCALED, 1, 1, voltsPerUnit / 1000.0),
                                 new PointAddress(
-                                        id, PointType.SCALED, 1, voltsPerUnit / 1000.0, AsduType.C_DC_TA_1, 0, 0),
+                                        id + "3", PointType.SINGLE_PAIR, 2, 1, 2, 0, CommandType.DOUBLE_INVERTED, 2, 0),
                                 new PointAddress(
-                                        id + "2", PointType.SINGLE_INVERTED, 2, 0, AsduType.C_SC_TA_1, 2, 3))))));
+                                        id + "4", PointType.PASS_THROUGH, 2, 0, 0, 0, CommandType.DOUBLE, 3, 0),
+                                new PointAddress(
+                                        id + "2", PointType.SINGLE_INVERTED, 1, 2, 0, 0, CommandType.SINGLE, 2, 3))))));
         byte[] table = PointListCsv.formatTable(pointList);
         assertThat(PointListCsv.parseTable(table)).isEqualTo(pointList);
         assertThat(new String(table, UTF_8)).doesNotContainPattern("\n\"?[=-]");
@@ -61,12 +62,12 @@ class PointListTest {
                 Address;Common Address;Station;Point;TYPE;kV per unit;Remark\r
                 1001,0;5; A ;VT;M_ME_NC_1;0,001;"in volts; checked"\r
                 ;;;;;;\r
-                1002;5;A;Q0;31;;\r
+                10.2.3;6;A;Q0;31;;\r
                 """);
         assertThat(pointList.getStation("A").points())
                 .containsExactly(
-                        new PointAddress("VT", PointType.FLOAT, 1001, 0.001, AsduType.C_DC_TA_1, 0, 0),
-                        new PointAddress("Q0", PointType.DOUBLE, 1002, 0, AsduType.C_DC_TA_1, 0, 0));
+                        PointAddress.createMonitored("VT", PointType.FLOAT, 5, 1001, 0.001),
+                        PointAddress.createMonitored("Q0", PointType.DOUBLE, 6, 0x0A0203, 0));
     }
 
     @ParameterizedTest
@@ -75,7 +76,12 @@ class PointListTest {
             A,Q1,double,5,1         | address 1 of station 'A' is already used on line 2
             A,Q1,double,5,2,,101    | command address 101 of station 'A' is already used
             A,Q1,double,5,2,,7,7    | command address 7 of station 'A' is already used
-            A,Q1,double,6,2         | expected 5 as in the earlier rows
+            A,Q1,double,5,10.2      | three octets such as 10.2.3
+            A,Q1,double,5,1.256.3   | three octets such as 10.2.3
+            A,Q1,double,5,1.000.200 | without separators
+            A,Q1,single_pair,5,2    | column "open_address" is empty
+            A,T,pass_through,5,2,,7 | an empty cell for type pass_through
+            A,T,pass_through,5,,,101| command address 101 of station 'A' is already used
             A,Q1,triple,5,2         | column "type" is "triple"
             A,Q1,double,5,2.000     | column "address" is "2.000"
             A,Q1,double,5,16777216  | from 1 to 16777215

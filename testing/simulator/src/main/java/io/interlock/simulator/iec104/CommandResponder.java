@@ -57,7 +57,7 @@ final class CommandResponder {
         }
         PointAddress point = pointsByCommandAddress.get(object.address());
         Selection requested = new Selection(connection, object.address(), object.getDoubleState());
-        if (point == null || point.commandType() != request.type()) {
+        if (point == null || point.commandType().getAsduType(true) != request.type()) {
             connection.sendReply(request, Cause.UNKNOWN_OBJECT_ADDRESS, true);
         } else if (request.cause() == Cause.DEACTIVATION) {
             cancelSelection(connection);
@@ -65,7 +65,7 @@ final class CommandResponder {
         } else if (request.cause() != Cause.ACTIVATION) {
             connection.sendReply(request, Cause.UNKNOWN_CAUSE, true);
         } else if (object.isSelect()) {
-            answerSelect(requested, request);
+            answerSelect(requested, request, point);
         } else {
             answerExecute(requested, request, point);
         }
@@ -91,11 +91,11 @@ final class CommandResponder {
                 .isPresent();
     }
 
-    private void answerSelect(Selection requested, Asdu request) {
+    private void answerSelect(Selection requested, Asdu request, PointAddress point) {
         boolean isAccepted = selection == null
                 && !request.isTest()
-                && (requested.state() == InformationObject.encodeCommandState(request.type(), true)
-                        || requested.state() == InformationObject.encodeCommandState(request.type(), false));
+                && (requested.state() == point.commandType().encodeState(true)
+                        || requested.state() == point.commandType().encodeState(false));
         if (isAccepted) {
             selection = requested;
             selectionExpiryMs = station.getClockMs() + SELECT_TIMEOUT_MS;
@@ -106,7 +106,7 @@ final class CommandResponder {
     private void answerExecute(Selection requested, Asdu request, PointAddress point) {
         GatewayConnection connection = requested.connection();
         boolean isAccepted = requested.equals(selection) && !request.isTest();
-        boolean isClose = requested.state() == InformationObject.encodeCommandState(request.type(), true);
+        boolean isClose = requested.state() == point.commandType().encodeState(true);
         String operationId = "iec104-" + Long.toHexString(station.getEpoch()) + "-" + ++executeCount;
         cancelSelection(connection);
         connection.sendReply(request, Cause.ACTIVATION_CONFIRMATION, !isAccepted);

@@ -41,7 +41,7 @@ public final class Iec104StationDriver implements StationDriver {
             StationAddresses addresses,
             InstantSource wallClock) {
         this.station = station;
-        this.commonAddress = addresses.commonAddress();
+        this.commonAddress = addresses.points().getFirst().commonAddress();
         this.wallClock = wallClock;
         Map<String, PointAddress> addressesById = addresses.points().stream()
                 .filter(point -> point.type() != PointType.OVERFLOW)

@@ -22,8 +22,7 @@ final class ValueEncoder {
             case FLOAT -> Float.floatToIntBits((float) units);
             case SCALED -> Math.clamp(Math.round(units), 0, Short.MAX_VALUE);
             case NORMALIZED -> Math.clamp(Math.round(units * InformationObject.NORMALIZED_RANGE), 0, Short.MAX_VALUE);
-            case OVERFLOW ->
-                throw new IllegalArgumentException("point '" + point.point() + "' is not a switch or sensor");
+            default -> throw new IllegalArgumentException("point '" + point.point() + "' is not a switch or sensor");
         };
         return new InformationObject(point.address(), element, value < 0 ? INVALID : 0, timeTag);
     }

@@ -84,7 +84,7 @@ class Iec104StationDriverTest implements ConnectionHandler {
         }
         sendOpen(SELECT, NOW);
         sendOpen(0, NOW);
-        sendRequest(Asdu.createGeneralInterrogation(1));
+        sendRequest(Asdu.createInterrogation(1, Asdu.GENERAL_INTERROGATION));
         connection.setReading(true);
         runForMs(100);
         List<Asdu> fromReply = received.stream()

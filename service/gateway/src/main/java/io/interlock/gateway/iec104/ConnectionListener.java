@@ -1,0 +1,29 @@
+package io.interlock.gateway.iec104;
+
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.gateway.driver.DriverContext;
+import io.interlock.transport.EventLoop;
+
+/** Observes the successive connections to one {@link Outstation}. The methods run on the connection's event loop. */
+public interface ConnectionListener {
+    /** Creates the listener of each outstation. */
+    interface Factory {
+        ConnectionListener createListener(Outstation outstation, DriverContext context, EventLoop loop);
+    }
+
+    /** Until {@link StationChannel#startTransfer}, the connection carries only test frames. */
+    default void onConnect(StationChannel channel) {
+        channel.startTransfer();
+    }
+
+    /** The outstation has confirmed STARTDT. */
+    default void onStart() {}
+
+    /** Receives every ASDU. {@code isOwnResponse} is true if it answers a request that the gateway originated. */
+    default void onAsdu(byte[] asdu, boolean isOwnResponse) {}
+
+    /** Receives each delivery of a command that names this connection's epoch. */
+    default void onCommand(FieldCommand command) {}
+
+    default void onClose(boolean isClosedByStation) {}
+}

@@ -1,0 +1,209 @@
+package io.interlock.gateway.iec104;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
+import io.interlock.iec104.pointlist.PointType;
+import io.interlock.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+
+/** The application layer of one started connection: it routes ASDUs to the pollers and commands of its stations. */
+final class DataTransfer {
+    private final Map<String, StationReadings> stationsById = new LinkedHashMap<>();
+    private final Map<Integer, Poller> pollersByCommonAddress = new LinkedHashMap<>();
+    private final Map<StationReadings, Set<Poller>> pollersByStation = new LinkedHashMap<>();
+    private final List<OverflowSignal> overflowSignals = new ArrayList<>();
+    private final List<StationClockSetter> clockSetters = new ArrayList<>();
+    private final RequestSender sender;
+    private final Iec104Driver driver;
+    private final EventLoop loop;
+    private final LongUnaryOperator toStationClockMs;
+    private final CommandSequencer commands;
+
+    private record OverflowSignal(StationReadings station, PointAddress point) {
+        boolean isRaisedBy(Asdu asdu) {
+            return asdu.commonAddress() == point.commonAddress()
+                    && point.type().isReportedAs(asdu.type())
+                    && Cause.isEvent(asdu.cause())
+                    && asdu.cause() != Cause.CYCLIC
+                    && asdu.objects().stream().anyMatch(object -> object.address() == point.address() && object.isOn());
+        }
+    }
+
+    DataTransfer(RequestSender sender, Iec104Driver driver, EventLoop loop, LongUnaryOperator toStationClockMs) {
+        this.sender = sender;
+        this.driver = driver;
+        this.loop = loop;
+        this.toStationClockMs = toStationClockMs;
+        commands = new CommandSequencer(sender);
+    }
+
+    void addStation(StationReadings station, long nowNs) {
+        ConfiguredStation configured = station.getMonitor().getStation();
+        Iec104Station settings = configured.settings();
+        stationsById.put(configured.getId(), station);
+        Set<Poller> pollers = new LinkedHashSet<>();
+        pollersByStation.put(station, pollers);
+        for (MonitoredObject object : station.getObjects()) {
+            Poller poller = pollersByCommonAddress.computeIfAbsent(
+                    object.getCommonAddress(), commonAddress -> createPoller(commonAddress, settings, nowNs));
+            poller.addObject(object);
+            pollers.add(poller);
+        }
+        configured.points().stream()
+                .filter(point -> point.type() == PointType.OVERFLOW)
+                .forEach(point -> overflowSignals.add(new OverflowSignal(station, point)));
+        if (settings.clockSyncIntervalSeconds() != null && !settings.isShadow()) {
+            clockSetters.add(new StationClockSetter(sender, configured, settings.clockSyncIntervalSeconds(), nowNs));
+        }
+    }
+
+    void submitCommand(FieldCommand command, long operatingTimeMs) {
+        StationReadings station = stationsById.get(command.station());
+        if (station != null) {
+            commands.submitCommand(command, operatingTimeMs, station);
+        }
+    }
+
+    /** Returns false if {@code request} of another master does not cover the points of a poll. */
+    boolean tryReplaceNextPoll(Asdu request) {
+        Poller poller = pollersByCommonAddress.get(request.commonAddress());
+        return poller != null && poller.tryReplaceNextPoll(request);
+    }
+
+    /** Call it after each command, frame and timer. */
+    void sendDueRequests(long nowNs) {
+        commands.advanceQueue(toStationClockMs.applyAsLong(nowNs));
+        boolean isSelectOutstanding = commands.isSelectOutstanding();
+        if (!isSelectOutstanding) {
+            clockSetters.forEach(setter -> setter.sendIfDue(nowNs));
+        }
+        for (Poller poller : pollersByCommonAddress.values()) {
+            poller.advancePoll(isSelectOutstanding, nowNs);
+        }
+    }
+
+    /** Publishes each station's problem, and throws if a poll is overdue and no station would lose by a reconnection. */
+    void checkPolls(long nowNs) {
+        pollersByStation.forEach((station, pollers) -> {
+            String problem = station.getPointProblem();
+            for (Poller poller : pollers) {
+                String pollProblem = poller.describeProblem(nowNs);
+                problem = pollProblem == null ? problem : pollProblem;
+            }
+            // The problem of an earlier connection stands until this one has proved itself.
+            if (problem != null || station.hasWatermark()) {
+                station.getMonitor().setProblem(problem);
+            }
+        });
+        for (Poller poller : pollersByCommonAddress.values()) {
+            if (poller.isOverdue(nowNs)) {
+                if (!hasResponsiveStation(nowNs)) {
+                    throw new InvalidInputException(requireNonNull(poller.describeProblem(nowNs)));
+                }
+                poller.sendProbe(nowNs);
+            }
+        }
+    }
+
+    /** Processes {@code asdu}, and returns true if it answers a request that the gateway originated. */
+    boolean acceptAsdu(Asdu asdu, long nowNs) {
+        Poller poller = pollersByCommonAddress.get(asdu.commonAddress());
+        if (asdu.type().isSwitchCommand()) {
+            commands.acceptResponse(asdu, toStationClockMs.applyAsLong(nowNs));
+            return stationsById.values().stream()
+                    .anyMatch(
+                            station -> isCommandedByGateway(station.getMonitor().getStation(), asdu));
+        }
+        return switch (asdu.type()) {
+            case C_IC_NA_1 -> poller != null && poller.acceptInterrogationResponse(asdu, nowNs);
+            case C_RD_NA_1 -> poller != null && poller.acceptReadResponse(asdu, nowNs);
+            case C_CS_NA_1 -> clockSetters.stream().anyMatch(setter -> setter.acceptResponse(asdu));
+            case M_EI_NA_1 -> {
+                listStations(asdu.commonAddress()).forEach(this::discardReadings);
+                yield false;
+            }
+            default -> {
+                boolean isOwnResponse = poller != null && poller.acceptReadings(asdu, nowNs);
+                applyOverflowSignals(asdu);
+                yield isOwnResponse;
+            }
+        };
+    }
+
+    /** Returns true if an ASDU of an unsupported type belongs to the reply to a poll. */
+    boolean isOwnReply(int commonAddress, int cause) {
+        Poller poller = pollersByCommonAddress.get(commonAddress);
+        return poller != null && poller.isOwnReplyCause(cause);
+    }
+
+    private boolean hasResponsiveStation(long nowNs) {
+        return pollersByStation.values().stream()
+                .anyMatch(pollers ->
+                        !pollers.isEmpty() && pollers.stream().allMatch(poller -> poller.isResponsive(nowNs)));
+    }
+
+    private static boolean isCommandedByGateway(ConfiguredStation station, Asdu response) {
+        return !station.settings().isShadow()
+                && station.points().stream()
+                        .anyMatch(point -> point.type().isSwitch()
+                                && point.commonAddress() == response.commonAddress()
+                                && point.listCommandAddresses()
+                                        .contains(response.objects().getFirst().address()));
+    }
+
+    private void applyOverflowSignals(Asdu asdu) {
+        for (OverflowSignal signal : overflowSignals) {
+            if (signal.isRaisedBy(asdu)) {
+                signal.station().getMonitor().discardEvents();
+                discardReadings(signal.station());
+            }
+        }
+    }
+
+    private void discardReadings(StationReadings station) {
+        requireNonNull(pollersByStation.get(station)).forEach(Poller::discardReply);
+        station.discardReadings();
+    }
+
+    private List<StationReadings> listStations(int commonAddress) {
+        Poller poller = pollersByCommonAddress.get(commonAddress);
+        return pollersByStation.entrySet().stream()
+                .filter(entry -> entry.getValue().contains(poller))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private Poller createPoller(int commonAddress, Iec104Station settings, long nowNs) {
+        long intervalNs = settings.interrogationIntervalMs() == null
+                ? driver.interrogationIntervalNs()
+                : MILLISECONDS.toNanos(settings.interrogationIntervalMs());
+        return new Poller(
+                sender,
+                commonAddress,
+                settings,
+                new PollSchedule(sender, driver.random(), intervalNs, nowNs),
+                sendTimeNs -> applyPoll(commonAddress, sendTimeNs),
+                nowNs);
+    }
+
+    private void applyPoll(int commonAddress, long sendTimeNs) {
+        commands.applyPoll(
+                commonAddress,
+                toStationClockMs.applyAsLong(sendTimeNs),
+                toStationClockMs.applyAsLong(loop.getMonotonicTimeNs()));
+        listStations(commonAddress)
+                .forEach(station -> station.advanceWatermark(commonAddress, sendTimeNs, toStationClockMs));
+    }
+}

@@ -1,0 +1,223 @@
+package io.interlock.gateway.iec104;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.gateway.driver.DriverContext;
+import io.interlock.gateway.driver.DriverSession;
+import io.interlock.gateway.stream.ChangeStream;
+import io.interlock.gateway.stream.ClusterView;
+import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.AsduCodec;
+import io.interlock.iec104.asdu.TimeTag;
+import io.interlock.iec104.link.LinkLayer;
+import io.interlock.transport.Connection;
+import io.interlock.transport.EventLoop;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controlling end of one IEC 104 connection, which serves all stations of an {@link Outstation}. They have no epoch,
+ * event numbers or monotonic clock, so the connection supplies them.
+ */
+final class Iec104Connection extends DriverSession implements RequestSender, StationChannel {
+    private static final long TIMER_INTERVAL_NS = MILLISECONDS.toNanos(100);
+    private static final long START_PROBLEM_DELAY_NS = SECONDS.toNanos(2);
+
+    private final Iec104Driver driver;
+    private final Outstation outstation;
+    private final List<StationMonitor> monitors;
+    private final ConnectionListener listener;
+    private final ClusterView clusterAtOpen;
+    private final long epoch;
+    private final long clockOriginNs;
+    private final LinkLayer link;
+    private final DataTransfer transfer;
+    private @Nullable Long startRequestTimeNs;
+
+    Iec104Connection(
+            DriverContext context,
+            EventLoop loop,
+            Iec104Driver driver,
+            Outstation outstation,
+            List<StationMonitor> monitors,
+            ConnectionListener listener) {
+        super(context, loop, TIMER_INTERVAL_NS);
+        this.driver = driver;
+        this.outstation = outstation;
+        this.monitors = monitors;
+        this.listener = listener;
+        clusterAtOpen = context.cluster().get();
+        epoch = driver.random().nextLong();
+        clockOriginNs = loop.getMonotonicTimeNs();
+        link = new LinkLayer(
+                LinkLayer.Role.CONTROLLING, outstation.getLinkParameters(), this::sendFrame, clockOriginNs);
+        transfer = new DataTransfer(this, driver, loop, this::toStationClockMs);
+    }
+
+    @Override
+    protected String getStation() {
+        return String.join(", ", outstation.listStationIds());
+    }
+
+    @Override
+    protected void handleOpen(Connection connection, long nowNs) {
+        listener.onConnect(this);
+    }
+
+    @Override
+    protected void handleTimer(long nowNs) {
+        checkCluster();
+        link.checkTimers(nowNs);
+        if (link.isStarted()) {
+            transfer.sendDueRequests(nowNs);
+            transfer.checkPolls(nowNs);
+        } else if (nowNs - requireNonNullElse(startRequestTimeNs, clockOriginNs) > START_PROBLEM_DELAY_NS) {
+            setProblem(startRequestTimeNs == null ? null : "STARTDT is not confirmed" + describeStartSettings());
+        }
+    }
+
+    @Override
+    protected void handleFrame(byte[] payload, long nowNs) {
+        boolean wasStarted = link.isStarted();
+        byte[] asduBytes = link.receiveFrame(payload, nowNs);
+        if (asduBytes != null) {
+            listener.onAsdu(asduBytes, acceptAsdu(asduBytes, nowNs));
+        } else if (!wasStarted && link.isStarted()) {
+            monitors.stream()
+                    .filter(monitor -> isInModel(monitor, clusterAtOpen))
+                    .forEach(monitor -> startStation(monitor, nowNs));
+            listener.onStart();
+        }
+        transfer.sendDueRequests(loop.getMonotonicTimeNs());
+    }
+
+    @Override
+    protected void handleCommand(FieldCommand command, long nowNs) {
+        // Any other command belongs to the other gateway's connection, or to one that has ended.
+        if (command.stationEpoch() == epoch && command.incarnation() == clusterAtOpen.incarnation()) {
+            listener.onCommand(command);
+            transfer.submitCommand(command, command.synchronize() ? 630_000 : 30_000);
+            transfer.sendDueRequests(nowNs);
+        }
+    }
+
+    @Override
+    protected void handleClose(String reason, boolean isClosedByPeer) {
+        setProblem(
+                isClosedByPeer
+                        ? "the station closed the connection (" + reason + ")" + describeStartSettings()
+                        : reason);
+        listener.onClose(isClosedByPeer);
+    }
+
+    @Override
+    public void startTransfer() {
+        if (startRequestTimeNs == null) {
+            startRequestTimeNs = loop.getMonotonicTimeNs();
+            link.startTransfer(startRequestTimeNs);
+        }
+    }
+
+    @Override
+    public long getEpoch() {
+        return epoch;
+    }
+
+    @Override
+    public long getStationClockMs() {
+        return toStationClockMs(loop.getMonotonicTimeNs());
+    }
+
+    @Override
+    public void relayAsdu(byte[] asdu) {
+        runIfOpen(() -> link.sendAsdu(asdu, loop.getMonotonicTimeNs()));
+    }
+
+    @Override
+    public void relayInterrogation(byte[] asdu) {
+        if (transfer.tryReplaceNextPoll(requireNonNull(AsduCodec.decodeAsdu(asdu)))) {
+            scheduleTimer(0);
+        } else {
+            relayAsdu(asdu);
+        }
+    }
+
+    @Override
+    public boolean isWindowOpen() {
+        return link.isWindowOpen();
+    }
+
+    @Override
+    public void sendAsdu(Asdu asdu) {
+        link.sendAsdu(AsduCodec.encodeAsdu(asdu), loop.getMonotonicTimeNs());
+    }
+
+    @Override
+    public long createTimeTag(ZoneId zone) {
+        return TimeTag.encodeInstant(driver.wallClock().instant(), zone);
+    }
+
+    @Override
+    public void scheduleTimer(long delayNs) {
+        loop.schedule(Math.max(delayNs, 0), () -> runIfOpen(() -> transfer.sendDueRequests(loop.getMonotonicTimeNs())));
+    }
+
+    /** Returns true if the ASDU answers a request that the gateway originated. */
+    private boolean acceptAsdu(byte[] asduBytes, long nowNs) {
+        Asdu asdu = AsduCodec.decodeAsdu(asduBytes);
+        if (asdu == null) {
+            return transfer.isOwnReply(AsduCodec.readCommonAddress(asduBytes), AsduCodec.readCause(asduBytes));
+        }
+        if (asdu.type().isProcessValue()) {
+            countUpdates(asdu.objects().size());
+        }
+        return !asdu.isTest() && transfer.acceptAsdu(asdu, nowNs);
+    }
+
+    private void startStation(StationMonitor monitor, long nowNs) {
+        ChangeStream.Header header =
+                new ChangeStream.Header(monitor.getStation().getId(), epoch, clusterAtOpen.incarnation(), true);
+        transfer.addStation(
+                new StationReadings(monitor, (sequence, image) -> startStream(header, sequence, image)), nowNs);
+    }
+
+    private void checkCluster() {
+        ClusterView cluster = context.cluster().get();
+        if (cluster.incarnation() != clusterAtOpen.incarnation()) {
+            throw new InvalidInputException("the cluster has a new incarnation, which needs a new epoch");
+        }
+        for (StationMonitor monitor : monitors) {
+            if (isInModel(monitor, cluster) != isInModel(monitor, clusterAtOpen)) {
+                throw new InvalidInputException("a model update added or removed station '"
+                        + monitor.getStation().getId() + "'");
+            }
+        }
+    }
+
+    private static boolean isInModel(StationMonitor monitor, ClusterView cluster) {
+        return cluster.stations().containsKey(monitor.getStation().getId());
+    }
+
+    private String describeStartSettings() {
+        Iec104Station settings = outstation.getSettings();
+        return (settings.usesSingleActiveConnection()
+                        ? "; another master may be active"
+                        : "; if it allows only one active connection, set singleActiveConnection")
+                + (settings.plaintext() && !link.isStarted() ? "; if it requires TLS, remove plaintext" : "");
+    }
+
+    private void setProblem(@Nullable String problem) {
+        monitors.forEach(monitor -> monitor.setProblem(problem));
+    }
+
+    private long toStationClockMs(long monotonicTimeNs) {
+        return NANOSECONDS.toMillis(monotonicTimeNs - clockOriginNs);
+    }
+}

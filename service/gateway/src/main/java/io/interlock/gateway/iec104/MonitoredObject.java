@@ -1,0 +1,160 @@
+package io.interlock.gateway.iec104;
+
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
+
+import io.interlock.gateway.stream.RawValue;
+import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the events and replies of one information object on one connection into a {@link RawValue}.
+ *
+ * <p>Replies overtake queued events and may come from a cache, so the order of arrival does not say which of two values
+ * is newer, and time tags come from a wall clock that nothing bounds. A value is therefore known only if a poll
+ * returned it, and both the latest event and all data since that poll was sent agree with it.
+ */
+final class MonitoredObject {
+    private final StationReadings station;
+    private final PointAddress point;
+    private final int pointIndex;
+    private final int address;
+    private final UnconfirmedEvent latestEvent;
+    private final int badQuality;
+    private int rawValue;
+
+    /** The merged data of unknown age that arrived since the last poll was sent, if {@link #hasDataSincePoll}. */
+    private int dataSincePoll;
+
+    private boolean hasDataSincePoll;
+    private boolean isAwaitingReply;
+    private boolean isMissing;
+    private @Nullable AsduType unexpectedType;
+
+    MonitoredObject(
+            StationReadings station, PointAddress point, int pointIndex, int address, UnconfirmedEvent latestEvent) {
+        this.station = station;
+        this.point = point;
+        this.pointIndex = pointIndex;
+        this.address = address;
+        this.latestEvent = latestEvent;
+        badQuality = RawValue.getBadQuality(point.type().isSensor());
+        rawValue = badQuality;
+    }
+
+    int getCommonAddress() {
+        return point.commonAddress();
+    }
+
+    int getAddress() {
+        return address;
+    }
+
+    int getRawValue() {
+        return rawValue;
+    }
+
+    boolean isAwaitingReply() {
+        return isAwaitingReply;
+    }
+
+    int decodeValue(AsduType type, InformationObject object) {
+        unexpectedType = point.type().isReportedAs(type) ? null : type;
+        return unexpectedType == null ? ValueDecoder.decodeValue(point, type, object) : badQuality;
+    }
+
+    void startPoll() {
+        hasDataSincePoll = false;
+        isAwaitingReply = true;
+    }
+
+    /** Applies the value that answers the outstanding poll, and returns true if another poll should follow at once. */
+    boolean applyReply(int replyValue, long nowNs) {
+        if (!isAwaitingReply) {
+            return applyUndatedValue(replyValue);
+        }
+        isAwaitingReply = false;
+        isMissing = false;
+        int merged = hasDataSincePoll ? mergeValues(dataSincePoll, replyValue) : replyValue;
+        boolean needsPoll = merged != replyValue && !latestEvent.isContradicted();
+        if (!latestEvent.isPresent() || isEquivalent(latestEvent.getRawValue(), replyValue)) {
+            // A reply that does not establish the value cannot be told from an older state that equals the event.
+            if (merged == replyValue) {
+                latestEvent.discardEvent();
+            }
+        } else if (replyValue != badQuality) {
+            latestEvent.recordContradiction(nowNs);
+            merged = mergeValues(latestEvent.getRawValue(), merged);
+        }
+        setValue(merged);
+        return needsPoll;
+    }
+
+    /** Applies a spontaneous or cyclic value, and returns true if a poll should follow at once. */
+    boolean applyEvent(int eventValue) {
+        if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
+            latestEvent.replaceEvent(eventValue);
+        }
+        return applyUndatedValue(eventValue);
+    }
+
+    /** Applies a value of unknown age, and returns true if a poll should follow at once. */
+    boolean applyUndatedValue(int value) {
+        dataSincePoll = hasDataSincePoll ? mergeValues(dataSincePoll, value) : value;
+        hasDataSincePoll = true;
+        if (isEquivalent(value, rawValue)) {
+            return false;
+        }
+        setValue(mergeValues(value, rawValue));
+        return !isMissing && !latestEvent.isContradicted();
+    }
+
+    /** Gives the object bad quality if the poll omitted it. */
+    void finishPoll() {
+        if (isAwaitingReply) {
+            isAwaitingReply = false;
+            isMissing = true;
+            setValue(badQuality);
+        }
+    }
+
+    /** Resets the value without a report, for a new stream. */
+    void resetValue() {
+        rawValue = badQuality;
+    }
+
+    @Nullable
+    String describeProblem() {
+        if (!isMissing && unexpectedType == null) {
+            return null;
+        }
+        return "point '" + point.point() + "' at address " + address
+                + (isMissing
+                        ? " is missing from the reply to the poll; check its address and interrogationGroup, or set readMissingPoints"
+                        : " arrived as " + unexpectedType + ", but has type "
+                                + point.type().getName() + " in the point list");
+    }
+
+    /** Returns {@code value}, unless {@code otherValue} contradicts it. */
+    private int mergeValues(int otherValue, int value) {
+        if (isEquivalent(otherValue, value)) {
+            return value;
+        }
+        // A contact that may be in travel is reported as such, because the rules are stricter for it.
+        boolean mayBeInTravel = point.type().isSwitch()
+                && (otherValue == SWITCH_STATE_INTERMEDIATE_VALUE || value == SWITCH_STATE_INTERMEDIATE_VALUE);
+        return mayBeInTravel ? SWITCH_STATE_INTERMEDIATE_VALUE : RawValue.UNCONFIRMED;
+    }
+
+    private boolean isEquivalent(int value, int otherValue) {
+        return value == otherValue || station.getStream().isEquivalent(pointIndex, value, otherValue);
+    }
+
+    private void setValue(int value) {
+        if (rawValue != value) {
+            rawValue = value;
+            station.publishPoint(pointIndex);
+        }
+    }
+}

@@ -1,0 +1,273 @@
+package io.interlock.gateway.iec104;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.StationLink;
+import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.asdu.InformationObject;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Polls one common address, and applies its monitoring data. Only a poll proves freshness, as of the time at which it
+ * was sent. Replies carry no request id, so one poll is outstanding at a time, and after a timeout no reply on this
+ * connection is trusted: a late one would otherwise count for a later request.
+ */
+final class Poller {
+    /** Shortly after TCP's retransmission at about 6 s. The next one, at 13 s, would delay the recovery from a partition. */
+    private static final long TIMEOUT_NS = SECONDS.toNanos(8);
+
+    /** Without a termination, a reply that omits a point ends after this much silence. */
+    private static final long END_OF_REPLY_TIMEOUT_NS = MILLISECONDS.toNanos(500);
+
+    private static final long MAX_AGE_NS = MILLISECONDS.toNanos(StationLink.MAX_AGE_MS);
+
+    private final RequestSender sender;
+    private final int commonAddress;
+    private final Iec104Station settings;
+    private final PollSchedule schedule;
+    private final LongConsumer completionListener;
+    private final MissingPointReader reader;
+    private final Map<Integer, MonitoredObject> objectsByAddress = new LinkedHashMap<>();
+
+    /** Data before the confirmation. It belongs to the reply only if the termination follows without a confirmation. */
+    private final Map<MonitoredObject, Integer> earlyValues = new LinkedHashMap<>();
+
+    private Phase phase = Phase.IDLE;
+    private int qualifier;
+    private @Nullable Asdu waitingRelayedRequest;
+    private boolean isRelayed;
+    private boolean isDiscarded;
+    private @Nullable String rejection;
+    private long lastResponseNs;
+    private long lastCompletionNs;
+
+    private enum Phase {
+        IDLE,
+        REQUESTED,
+        CONFIRMED,
+        READING,
+        TIMED_OUT
+    }
+
+    /** {@code completionListener} takes the send time of each complete poll. */
+    Poller(
+            RequestSender sender,
+            int commonAddress,
+            Iec104Station settings,
+            PollSchedule schedule,
+            LongConsumer completionListener,
+            long nowNs) {
+        this.sender = sender;
+        this.commonAddress = commonAddress;
+        this.settings = settings;
+        this.schedule = schedule;
+        this.completionListener = completionListener;
+        reader = new MissingPointReader(sender, commonAddress);
+        lastCompletionNs = nowNs;
+    }
+
+    void addObject(MonitoredObject object) {
+        objectsByAddress.put(object.getAddress(), object);
+    }
+
+    /** Ends a poll that waits for nothing more, and starts one that is due. Call it after each frame and timer. */
+    void advancePoll(boolean isSelectOutstanding, long nowNs) {
+        if (phase == Phase.CONFIRMED
+                && !settings.expectsInterrogationTermination()
+                && (nowNs - lastResponseNs > END_OF_REPLY_TIMEOUT_NS
+                        || objectsByAddress.values().stream().noneMatch(MonitoredObject::isAwaitingReply))) {
+            endReply(nowNs);
+        }
+        if (phase == Phase.READING && reader.advanceReads(nowNs)) {
+            completePoll(nowNs);
+        }
+        if (phase == Phase.IDLE && sender.isWindowOpen() && schedule.isDue(isSelectOutstanding, nowNs)) {
+            phase = Phase.REQUESTED;
+            sendRequest(nowNs);
+        }
+    }
+
+    boolean isOverdue(long nowNs) {
+        return phase != Phase.IDLE && phase != Phase.READING && nowNs - schedule.getSendTimeNs() > TIMEOUT_NS;
+    }
+
+    boolean isResponsive(long nowNs) {
+        return nowNs - lastCompletionNs <= MAX_AGE_NS;
+    }
+
+    /** Repeats an overdue poll on a connection that other common addresses still use, to learn when it is answered. */
+    void sendProbe(long nowNs) {
+        phase = Phase.TIMED_OUT;
+        sendRequest(nowNs);
+    }
+
+    /** Makes the outstanding poll, if any, prove nothing. */
+    void discardReply() {
+        isDiscarded = true;
+        schedule.requestEarlyPoll();
+    }
+
+    /** Returns false if {@code request} of another master does not cover the polled points. */
+    boolean tryReplaceNextPoll(Asdu request) {
+        int requestedQualifier = request.objects().getFirst().value();
+        if (request.cause() != Cause.ACTIVATION
+                || request.isTest()
+                || (requestedQualifier != Asdu.GENERAL_INTERROGATION
+                        && requestedQualifier != settings.getInterrogationQualifier())) {
+            return false;
+        }
+        waitingRelayedRequest = request;
+        schedule.requestEarlyPoll();
+        return true;
+    }
+
+    /** Processes a mirrored interrogation, and returns true if the gateway originated it. */
+    boolean acceptInterrogationResponse(Asdu response, long nowNs) {
+        if (response.objects().getFirst().value() != qualifier || response.cause() == Cause.DEACTIVATION_CONFIRMATION) {
+            return false;
+        }
+        lastResponseNs = nowNs;
+        boolean isOutstanding = phase == Phase.REQUESTED || phase == Phase.CONFIRMED;
+        boolean isTermination = response.cause() == Cause.ACTIVATION_TERMINATION;
+        // The previous poll may have ended before its termination arrived.
+        boolean isLateTermination = isTermination
+                && phase != Phase.CONFIRMED
+                && (!settings.expectsInterrogationTermination() || (rejection != null && earlyValues.isEmpty()));
+        if (isLateTermination) {
+            return !isRelayed;
+        }
+        if (isOutstanding && response.isRejection()) {
+            acceptRejection(response, nowNs);
+        } else if (isOutstanding && isTermination) {
+            earlyValues.forEach((object, value) -> applyReply(object, value, nowNs));
+            endReply(nowNs);
+        } else if (phase == Phase.REQUESTED && response.cause() == Cause.ACTIVATION_CONFIRMATION) {
+            phase = Phase.CONFIRMED;
+        } else {
+            throw new InvalidInputException("an interrogation response of common address " + commonAddress
+                    + " with cause " + response.cause() + " arrived in phase " + phase);
+        }
+        earlyValues.clear();
+        return !isRelayed;
+    }
+
+    /** Processes a rejected read, and returns true if the gateway originated it. */
+    boolean acceptReadResponse(Asdu response, long nowNs) {
+        int address = response.objects().getFirst().address();
+        return response.isRejection()
+                && (reader.acceptResponse(address, nowNs) || reader.acceptOverdueResponse(address));
+    }
+
+    /** Returns true if data with {@code cause} answers an interrogation that the gateway originated. */
+    boolean isOwnReplyCause(int cause) {
+        return cause == qualifier && !isRelayed;
+    }
+
+    /** Applies monitoring data, and returns true if it answers a request that the gateway originated. */
+    boolean acceptReadings(Asdu asdu, long nowNs) {
+        int cause = asdu.cause();
+        boolean isOwnResponse = isOwnReplyCause(cause);
+        boolean isEvent = Cause.isEvent(cause);
+        if (cause == qualifier) {
+            lastResponseNs = nowNs;
+        }
+        for (InformationObject received : asdu.objects()) {
+            MonitoredObject object = objectsByAddress.get(received.address());
+            if (object == null) {
+                continue;
+            }
+            int value = object.decodeValue(asdu.type(), received);
+            boolean isReadReply = cause == Cause.REQUESTED && reader.acceptResponse(received.address(), nowNs);
+            isOwnResponse |=
+                    isReadReply || (cause == Cause.REQUESTED && reader.acceptOverdueResponse(received.address()));
+            if (isReadReply || (cause == qualifier && phase == Phase.CONFIRMED)) {
+                applyReply(object, value, nowNs);
+            } else if (isEvent ? object.applyEvent(value) : object.applyUndatedValue(value)) {
+                schedule.requestEarlyPoll();
+            }
+            if (cause == qualifier && phase == Phase.REQUESTED) {
+                earlyValues.put(object, value);
+            }
+        }
+        return isOwnResponse;
+    }
+
+    /** Returns why polls do not keep the readings fresh, with the setting that would help. */
+    @Nullable
+    String describeProblem(long nowNs) {
+        String problem = findProblem(nowNs);
+        return problem == null ? null : "the poll of common address " + commonAddress + " " + problem;
+    }
+
+    private @Nullable String findProblem(long nowNs) {
+        if (isResponsive(nowNs)) {
+            return schedule.isTooSlow() ? schedule.describeSlowReply() : null;
+        }
+        if (rejection != null) {
+            return rejection;
+        }
+        boolean hasReply = phase == Phase.CONFIRMED || !earlyValues.isEmpty();
+        if (schedule.isTooSlow()
+                || phase == Phase.READING
+                || (hasReply && nowNs - lastResponseNs <= END_OF_REPLY_TIMEOUT_NS)) {
+            return schedule.describeSlowReply();
+        }
+        return hasReply
+                ? "is not terminated; if the station omits ACTTERM, set interrogationTermination to false"
+                : "is not answered; check the network, common_address and interrogationGroup";
+    }
+
+    private void sendRequest(long nowNs) {
+        isRelayed = waitingRelayedRequest != null;
+        Asdu request = requireNonNullElse(
+                waitingRelayedRequest, Asdu.createInterrogation(commonAddress, settings.getInterrogationQualifier()));
+        waitingRelayedRequest = null;
+        qualifier = request.objects().getFirst().value();
+        isDiscarded = false;
+        objectsByAddress.values().forEach(MonitoredObject::startPoll);
+        schedule.recordRequest(nowNs);
+        sender.sendAsdu(request);
+    }
+
+    private void acceptRejection(Asdu response, long nowNs) {
+        phase = Phase.IDLE;
+        rejection = "is rejected (" + Cause.describeRejection(response.cause())
+                + "); check common_address and interrogationGroup";
+        if (!Cause.isError(response.cause())) {
+            schedule.recordBusyRejection(nowNs);
+        }
+    }
+
+    private void applyReply(MonitoredObject object, int value, long nowNs) {
+        if (isDiscarded ? object.applyUndatedValue(value) : object.applyReply(value, nowNs)) {
+            schedule.requestEarlyPoll();
+        }
+    }
+
+    private void endReply(long nowNs) {
+        phase = Phase.READING;
+        if (settings.readsMissingPoints() && !isDiscarded) {
+            objectsByAddress.values().stream()
+                    .filter(MonitoredObject::isAwaitingReply)
+                    .forEach(object -> reader.addRead(object.getAddress(), nowNs));
+        }
+    }
+
+    private void completePoll(long nowNs) {
+        phase = Phase.IDLE;
+        rejection = null;
+        lastCompletionNs = nowNs;
+        schedule.recordReply(nowNs);
+        if (!isDiscarded) {
+            objectsByAddress.values().forEach(MonitoredObject::finishPoll);
+            completionListener.accept(schedule.getSendTimeNs());
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.interlock.gateway.iec104;
+
+import io.interlock.iec104.asdu.Asdu;
+import java.time.ZoneId;
+
+/** The sending side of a connection, for the requests that the gateway originates. */
+interface RequestSender {
+    /** Returns true if an ASDU would be transmitted at once, and not queued for an unknown time. */
+    boolean isWindowOpen();
+
+    void sendAsdu(Asdu asdu);
+
+    /** Returns the current time in {@code zone} as a time tag. */
+    long createTimeTag(ZoneId zone);
+
+    /** Has the connection send its due requests after {@code delayNs}, in addition to its periodic timer. */
+    void scheduleTimer(long delayNs);
+}

@@ -1,0 +1,22 @@
+package io.interlock.gateway.iec104;
+
+/** An open connection to an {@link Outstation}, as its {@link ConnectionListener} uses it on its event loop. */
+public interface StationChannel {
+    /** Sends STARTDT, unless it was sent before. */
+    void startTransfer();
+
+    long getEpoch();
+
+    /** Returns the clock of the command deadlines in this epoch. */
+    long getStationClockMs();
+
+    void relayAsdu(byte[] asdu);
+
+    /**
+     * Sends another master's interrogation command. One that covers the polled points waits for the outstanding poll
+     * and replaces the next one. At most one waits for each common address; a later one replaces it.
+     */
+    void relayInterrogation(byte[] asdu);
+
+    void close(String reason);
+}

@@ -1,0 +1,126 @@
+package io.interlock.gateway.iec104;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.gateway.stream.ChangeStream;
+import io.interlock.gateway.stream.PointImage;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The readings of one station on one connection, and the stream that reports them. */
+final class StationReadings {
+    private final StationMonitor monitor;
+    private final BiFunction<Long, PointImage, ChangeStream> streamFactory;
+    private final List<Point> points = new ArrayList<>();
+    private final Map<String, Point> pointsById = new HashMap<>();
+    private final List<MonitoredObject> objects = new ArrayList<>();
+    private final Map<Integer, Long> pollTimesNsByCommonAddress = new HashMap<>();
+    private final int commonAddressCount;
+    private ChangeStream stream;
+    private @Nullable String pointProblem;
+
+    /** A switch or sensor with its object; or, for a pair, the closed and the open contact. */
+    private record Point(PointAddress addresses, List<MonitoredObject> objects) {
+        int getRawValue() {
+            int value = objects.getFirst().getRawValue();
+            return objects.size() == 1
+                    ? value
+                    : ValueDecoder.combineContacts(value, objects.getLast().getRawValue());
+        }
+    }
+
+    /** {@code streamFactory} takes the sequence number and the image from which a stream starts. */
+    StationReadings(StationMonitor monitor, BiFunction<Long, PointImage, ChangeStream> streamFactory) {
+        this.monitor = monitor;
+        this.streamFactory = streamFactory;
+        commonAddressCount = monitor.getStation().listPolledCommonAddresses().size();
+        for (PointAddress row : monitor.getStation().points()) {
+            if (row.type().isInModel()) {
+                Point point = new Point(
+                        row,
+                        row.listMonitoredAddresses().stream()
+                                .map(address -> new MonitoredObject(
+                                        this, row, points.size(), address, monitor.getEvent(row.point(), address)))
+                                .toList());
+                points.add(point);
+                pointsById.put(row.point(), point);
+                objects.addAll(point.objects());
+            }
+        }
+        stream = streamFactory.apply(0L, createImage());
+    }
+
+    StationMonitor getMonitor() {
+        return monitor;
+    }
+
+    Iec104Station getSettings() {
+        return monitor.getStation().settings();
+    }
+
+    ChangeStream getStream() {
+        return stream;
+    }
+
+    List<MonitoredObject> getObjects() {
+        return objects;
+    }
+
+    /** Returns a mismatch between the point list and the last poll, if there is one. */
+    @Nullable
+    String getPointProblem() {
+        return pointProblem;
+    }
+
+    @Nullable
+    PointAddress findAddresses(String pointId) {
+        Point point = pointsById.get(pointId);
+        return point == null ? null : point.addresses();
+    }
+
+    int getRawValue(String pointId) {
+        return requireNonNull(pointsById.get(pointId)).getRawValue();
+    }
+
+    void publishPoint(int index) {
+        stream.appendUpdate(index, points.get(index).getRawValue());
+    }
+
+    /** Records a complete poll. The station is as fresh as the oldest poll of its common addresses. */
+    void advanceWatermark(int commonAddress, long sendTimeNs, LongUnaryOperator toStationClockMs) {
+        pollTimesNsByCommonAddress.put(commonAddress, sendTimeNs);
+        if (hasWatermark()) {
+            long freshAtNs = Collections.min(pollTimesNsByCommonAddress.values());
+            stream.advanceWatermark(freshAtNs, toStationClockMs.applyAsLong(freshAtNs));
+        }
+        pointProblem = null;
+        for (int index = 0; index < objects.size() && pointProblem == null; index++) {
+            pointProblem = objects.get(index).describeProblem();
+        }
+    }
+
+    boolean hasWatermark() {
+        return pollTimesNsByCommonAddress.size() == commonAddressCount;
+    }
+
+    /** Makes the station unknown until it has been polled again. The skipped sequence number marks the lost events. */
+    void discardReadings() {
+        objects.forEach(MonitoredObject::resetValue);
+        pollTimesNsByCommonAddress.clear();
+        stream = streamFactory.apply(stream.getSequence() + 1, createImage());
+    }
+
+    private PointImage createImage() {
+        return new PointImage(points.stream()
+                .map(point -> new PointImage.Declaration(
+                        point.addresses().point(), point.addresses().type().isSensor(), point.getRawValue()))
+                .toList());
+    }
+}

@@ -1,0 +1,251 @@
+package io.interlock.gateway.iec104;
+
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.model.Action;
+import io.interlock.core.telemetry.CommandStatus;
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.iec104.pointlist.PointList;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One dispatched command on its way through select, execute and the movement of the switch. Nothing is sent twice.
+ *
+ * <p>Some stations operate on the select, and some hide the travel. Only a command of which nothing was sent, or whose
+ * first frame was rejected, is therefore reported as not executed at once. Any other failure is reported once a poll
+ * shows the original position after the operating time.
+ */
+final class SwitchOperation {
+    private final FieldCommand command;
+    private final long operatingTimeMs;
+    private final StationReadings station;
+    private final RequestSender sender;
+    private final @Nullable PointAddress point;
+    private final int address;
+    private Phase phase = Phase.WAITING;
+    private long phaseStartMs;
+
+    /** When the first poll of this phase completed, by which the station has received every frame of the command. */
+    private @Nullable Long receivedByMs;
+
+    private @Nullable CommandStatus status;
+    private boolean isPending;
+    private String detail = "";
+
+    enum Phase {
+        WAITING,
+        SELECTING,
+        SELECTED,
+        EXECUTING,
+        CONFIRMED,
+        /** The handshake has failed, but the switch may move nevertheless. */
+        ABORTED,
+        ENDED
+    }
+
+    SwitchOperation(FieldCommand command, long operatingTimeMs, StationReadings station, RequestSender sender) {
+        this.command = command;
+        this.operatingTimeMs = operatingTimeMs;
+        this.station = station;
+        this.sender = sender;
+        point = station.findAddresses(command.device());
+        if (point == null) {
+            address = PointList.NO_ADDRESS;
+        } else {
+            address = command.synchronize() ? point.synchronizeAddress() : point.commandAddress();
+        }
+    }
+
+    Phase getPhase() {
+        return phase;
+    }
+
+    long getPhaseStartMs() {
+        return phaseStartMs;
+    }
+
+    long getDeadlineMs() {
+        return command.deadlineStationClockMs();
+    }
+
+    boolean isSelectOutstanding() {
+        return phase == Phase.SELECTING || phase == Phase.SELECTED;
+    }
+
+    /** Ends a command that the configuration does not allow to be sent. */
+    void rejectIfUnsendable() {
+        if (station.getSettings().isShadow()) {
+            rejectCommand("the station is in shadow mode");
+        } else if (address == PointList.NO_ADDRESS) {
+            rejectCommand("the point list has no " + (command.synchronize() ? "synchronize_address" : "command_address")
+                    + " for the device");
+        }
+    }
+
+    /** Reports that the command did not and never will move the switch. */
+    void rejectCommand(String reason) {
+        phase = Phase.ENDED;
+        setStatus(CommandStatus.NOT_EXECUTED, false, reason);
+    }
+
+    void startHandshake(long nowMs) {
+        sendActivation(station.getSettings().usesDirectExecute() ? Phase.EXECUTING : Phase.SELECTING, nowMs);
+    }
+
+    /** Sends the execute of a confirmed select, or cancels the select at the deadline. */
+    void advanceHandshake(long nowMs) {
+        if (isSelectOutstanding() && nowMs > getDeadlineMs()) {
+            sendRequest(Cause.DEACTIVATION, InformationObject.SELECT);
+            if (phase == Phase.SELECTED) {
+                abortHandshake(CommandStatus.ACKNOWLEDGED, "the execute could not be sent before the deadline", nowMs);
+            } else {
+                abortHandshake(
+                        CommandStatus.UNKNOWN,
+                        "the select was not confirmed before the deadline; if that persists, check timeZone, commandTimeTags and directExecute",
+                        nowMs);
+            }
+        } else if (phase == Phase.SELECTED && sender.isWindowOpen()) {
+            sendActivation(Phase.EXECUTING, nowMs);
+        }
+    }
+
+    /** Ignores the time tag and the qualifier, which stations replace in their responses. */
+    boolean matchesResponse(Asdu response) {
+        InformationObject object = response.objects().getFirst();
+        return hasCommonAddress(response.commonAddress())
+                && object.address() == address
+                && object.getDoubleState() == encodeState();
+    }
+
+    boolean hasCommonAddress(int commonAddress) {
+        return requireNonNull(point).commonAddress() == commonAddress;
+    }
+
+    /**
+     * Processes a response that {@link #matchesResponse}, and returns false if this phase does not expect it.
+     *
+     * @param isAmbiguous true if it may answer an earlier command instead
+     */
+    boolean acceptResponse(Asdu response, boolean isAmbiguous, long nowMs) {
+        boolean isTermination = response.cause() == Cause.ACTIVATION_TERMINATION;
+        boolean isSelect = !isTermination && response.objects().getFirst().isSelect();
+        boolean isExpected = isSelect ? phase == Phase.SELECTING : phase == Phase.EXECUTING || phase == Phase.CONFIRMED;
+        if (!isExpected
+                || !(isTermination
+                        || response.cause() == Cause.ACTIVATION_CONFIRMATION
+                        || Cause.isError(response.cause()))) {
+            return false;
+        }
+        boolean isFirstFrame =
+                isSelect || (phase == Phase.EXECUTING && station.getSettings().usesDirectExecute());
+        if (!response.isRejection()) {
+            if (isSelect) {
+                setPhase(Phase.SELECTED, nowMs);
+            } else {
+                confirmExecute(nowMs);
+            }
+        } else if (isTermination) {
+            abortHandshake(CommandStatus.ACKNOWLEDGED, "the station terminated the command without success", nowMs);
+        } else if (isFirstFrame && !isAmbiguous) {
+            rejectCommand(describeRejection(response, isSelect));
+        } else {
+            abortHandshake(CommandStatus.ACKNOWLEDGED, describeRejection(response, isSelect), nowMs);
+        }
+        return true;
+    }
+
+    /** Applies the position that a complete poll, sent at {@code sendTimeMs}, shows. */
+    void applyPoll(long sendTimeMs, long nowMs) {
+        if (phase == Phase.ENDED || sendTimeMs <= phaseStartMs) {
+            return;
+        }
+        if (receivedByMs == null) {
+            receivedByMs = nowMs;
+        }
+        boolean isOperatingTimeOver = sendTimeMs - receivedByMs >= operatingTimeMs;
+        int position = station.getRawValue(command.device());
+        if (position == ValueDecoder.toPosition(isClose())) {
+            phase = Phase.ENDED;
+            setStatus(CommandStatus.ACKNOWLEDGED, false, "");
+        } else if (phase == Phase.EXECUTING && position == SWITCH_STATE_INTERMEDIATE_VALUE) {
+            confirmExecute(nowMs);
+        } else if (isOperatingTimeOver && phase == Phase.ABORTED && position == ValueDecoder.toPosition(!isClose())) {
+            rejectCommand(detail);
+        } else if (isOperatingTimeOver && isPending) {
+            isPending = false;
+            repeatStatus();
+        }
+    }
+
+    void repeatStatus() {
+        if (status != null) {
+            station.getStream().appendCommandStatus(command.permitId(), command.device(), status, isPending, detail);
+        }
+    }
+
+    private static String describeRejection(Asdu response, boolean isSelect) {
+        String settings = switch (response.cause()) {
+            case Cause.UNKNOWN_TYPE -> "commandTimeTags and command_type";
+            case Cause.UNKNOWN_COMMON_ADDRESS, Cause.UNKNOWN_OBJECT_ADDRESS -> "the point list and commandTimeTags";
+            default -> "directExecute, commandQualifier and commandTimeTags";
+        };
+        return "the station rejected the " + (isSelect ? "select" : "execute") + ": "
+                + Cause.describeRejection(response.cause()) + "; if that persists, check " + settings;
+    }
+
+    private void confirmExecute(long nowMs) {
+        if (phase == Phase.EXECUTING) {
+            setPhase(Phase.CONFIRMED, nowMs);
+            setStatus(CommandStatus.ACKNOWLEDGED, true, "");
+        }
+    }
+
+    private void abortHandshake(CommandStatus newStatus, String reason, long nowMs) {
+        setPhase(Phase.ABORTED, nowMs);
+        setStatus(newStatus, true, reason);
+    }
+
+    private void sendActivation(Phase newPhase, long nowMs) {
+        setPhase(newPhase, nowMs);
+        sendRequest(Cause.ACTIVATION, newPhase == Phase.SELECTING ? InformationObject.SELECT : 0);
+    }
+
+    private void sendRequest(int cause, int selectBit) {
+        Iec104Station settings = station.getSettings();
+        AsduType type = requireNonNull(point).commandType().getAsduType(settings.usesCommandTimeTags());
+        InformationObject object = new InformationObject(
+                address,
+                selectBit | settings.getCommandQualifierBits() | encodeState(),
+                0,
+                sender.createTimeTag(settings.getZone()));
+        sender.sendAsdu(Asdu.of(type, cause, point.commonAddress(), List.of(object)));
+    }
+
+    private int encodeState() {
+        return requireNonNull(point).commandType().encodeState(isClose());
+    }
+
+    private boolean isClose() {
+        return command.action() == Action.CLOSE;
+    }
+
+    private void setPhase(Phase newPhase, long nowMs) {
+        phase = newPhase;
+        phaseStartMs = nowMs;
+        receivedByMs = null;
+    }
+
+    private void setStatus(CommandStatus newStatus, boolean newIsPending, String newDetail) {
+        status = newStatus;
+        isPending = newIsPending;
+        detail = newDetail;
+        repeatStatus();
+    }
+}
