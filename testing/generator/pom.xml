@@ -8,13 +8,20 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>interlock-generator</artifactId>
-  <description>Generates synthetic grids.</description>
+  <description>Synthetic grids and storms, and a physical model that is independent of the service.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
       <artifactId>interlock-model</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
+      <artifactId>interlock-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>interlock-simulator</artifactId>
-  <description>Field simulator: substations and an independent physical model.</description>
+  <description>Field simulator: substations, drives and a control API.</description>
 
   <dependencies>
     <dependency>
@@ -41,7 +41,6 @@
       <groupId>io.interlock</groupId>
       <artifactId>interlock-generator</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.interlock</groupId>

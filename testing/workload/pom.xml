@@ -31,7 +31,6 @@
       <groupId>io.interlock</groupId>
       <artifactId>interlock-generator</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

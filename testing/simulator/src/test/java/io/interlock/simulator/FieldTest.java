@@ -131,7 +131,45 @@ class FieldTest {
         runForMs(6000);
         assertThat(gateway.values).containsEntry("Q9", SWITCH_STATE_OPEN_VALUE);
         assertThat(field.getAccidents().latest())
-                .containsExactly(new Accident("DISCONNECTOR_UNDER_LOAD", "Q9", "permit-Q9"));
+                .containsExactly(new Accident("DISCONNECTOR_UNDER_LOAD", "Q9", "permit-Q9", null));
+    }
+
+    @Test
+    void attributesAccidentToRecloseDuringTravel() {
+        startField(false);
+        setPosition("Q0", Indication.OPEN);
+        sendCommand(createCommand("Q9", SWITCH_STATE_OPEN));
+        runForMs(500);
+        setPosition("Q0", Indication.CLOSED);
+        setPosition("TIE", Indication.CLOSED);
+        runForMs(6000);
+
+        assertThat(field.getAccidents().latest())
+                .singleElement()
+                .matches(Accident::isCausedByLaterTrip)
+                .extracting("cause.device")
+                .isEqualTo("Q0");
+        assertThat(field.getTrueState().closedDevices()).containsExactly("TIE", "Q0");
+    }
+
+    @Test
+    void doesNotExcuseAccidentByEarlierRecloseOrUnrelatedTrip() {
+        startField(false);
+        setPosition("Q0", Indication.OPEN);
+        setPosition("Q0", Indication.CLOSED);
+        runForMs(500);
+        sendCommand(createCommand("Q9", SWITCH_STATE_OPEN));
+        runForMs(6000);
+        setPosition("TIE", Indication.CLOSED);
+        setPosition("Q9", Indication.CLOSED);
+        runForMs(3000);
+        setPosition("TIE", Indication.OPEN);
+        sendCommand(createCommand("Q8", SWITCH_STATE_CLOSED));
+
+        assertThat(field.getAccidents().latest())
+                .noneMatch(Accident::isCausedByLaterTrip)
+                .extracting("cause.device")
+                .containsExactly("Q0", null);
     }
 
     @Test

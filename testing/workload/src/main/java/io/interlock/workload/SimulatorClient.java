@@ -2,7 +2,6 @@ package io.interlock.workload;
 
 import static io.interlock.protocol.http.PathSegments.encodeSegment;
 
-import io.interlock.client.ClientVertx;
 import io.interlock.client.ClusterFile;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.protocol.codec.Json;
@@ -14,44 +13,47 @@ import io.interlock.protocol.simulator.ControlMessages.GridSummary;
 import io.interlock.protocol.simulator.ControlMessages.ScenarioRequest;
 import io.interlock.protocol.simulator.ControlMessages.Settings;
 import io.interlock.protocol.simulator.ControlMessages.StationUpdate;
+import io.interlock.protocol.simulator.ControlMessages.TripResult;
 import io.interlock.protocol.simulator.ControlMessages.TrueState;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.PemTrustOptions;
-import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** A blocking, thread-safe client of the simulator's control API. A failure throws {@link UncheckedIOException}. */
+/** A thread-safe client of the simulator's control API. A failure throws {@link UncheckedIOException}. */
 public final class SimulatorClient implements AutoCloseable {
     private static final long TIMEOUT_MS = 60_000;
 
-    private final Vertx vertx = ClientVertx.createInstance();
-    private final HttpClient httpClient;
+    private final ClusterHttpClient httpClient;
     private final ClusterFile cluster;
 
     public SimulatorClient(ClusterFile cluster) {
         this.cluster = cluster;
-        HttpClientOptions options = new HttpClientOptions();
-        if (cluster.caCertificate() != null) {
-            options.setTrustOptions(new PemTrustOptions().addCertPath(cluster.caCertificate()));
-        }
-        httpClient = vertx.createHttpClient(options);
+        httpClient = new ClusterHttpClient(cluster);
     }
 
     public void updateDevice(String deviceId, DeviceUpdate update) {
-        sendJson(HttpMethod.PUT, "/devices/" + encodeSegment(deviceId), update);
+        awaitReply(updateDeviceAsync(deviceId, update));
+    }
+
+    public CompletableFuture<?> updateDeviceAsync(String deviceId, DeviceUpdate update) {
+        return sendRequest(HttpMethod.PUT, "/devices/" + encodeSegment(deviceId), Json.write(update));
     }
 
     public void updateStation(String stationId, StationUpdate update) {
-        sendJson(HttpMethod.PUT, "/stations/" + encodeSegment(stationId), update);
+        awaitReply(updateStationAsync(stationId, update));
+    }
+
+    public CompletableFuture<?> updateStationAsync(String stationId, StationUpdate update) {
+        return sendRequest(HttpMethod.PUT, "/stations/" + encodeSegment(stationId), Json.write(update));
+    }
+
+    /** Returns the ids of the breakers that opened. */
+    public CompletableFuture<List<String>> tripLineAsync(String lineId) {
+        return sendRequest(HttpMethod.POST, "/lines/" + encodeSegment(lineId) + "/trip", new byte[0])
+                .thenApply(reply -> Json.read(reply, TripResult.class).openedBreakers());
     }
 
     /** Applies {@code update}, and returns the resulting settings. */
@@ -85,41 +87,30 @@ public final class SimulatorClient implements AutoCloseable {
 
     @Override
     public void close() {
-        vertx.close().await();
+        httpClient.close();
     }
 
     private <T> T getResource(String path, Class<T> type) {
-        return Json.read(sendRequest(HttpMethod.GET, path, Buffer.buffer()), type);
+        return Json.read(awaitReply(sendRequest(HttpMethod.GET, path, new byte[0])), type);
     }
 
     private byte[] sendJson(HttpMethod method, String path, Object body) {
-        return sendRequest(method, path, Buffer.buffer(Json.write(body)));
+        return awaitReply(sendRequest(method, path, Json.write(body)));
     }
 
-    private byte[] sendRequest(HttpMethod method, String path, Buffer body) {
+    private CompletableFuture<byte[]> sendRequest(HttpMethod method, String path, byte[] body) {
         RequestOptions options = new RequestOptions()
                 .setMethod(method)
-                .setAbsoluteURI(cluster.simulatorUrl() + path)
                 .setTimeout(TIMEOUT_MS)
                 .putHeader("Authorization", "Bearer " + cluster.simulatorToken());
-        CompletableFuture<Buffer> reply = new CompletableFuture<>();
-        vertx.runOnContext(unused -> httpClient
-                .request(options)
-                .compose(request -> request.send(body).compose(SimulatorClient::readResponse))
-                .onSuccess(reply::complete)
-                .onFailure(reply::completeExceptionally));
-        try {
-            return reply.join().getBytes();
-        } catch (CompletionException error) {
-            String message = "%s %s%s failed: %s".formatted(method, cluster.simulatorUrl(), path, error.getMessage());
-            throw new UncheckedIOException(message, new IOException(error));
-        }
+        return httpClient.sendRequest(options, cluster.simulatorUrl() + path, body);
     }
 
-    private static Future<Buffer> readResponse(HttpClientResponse response) {
-        return response.body()
-                .compose(body -> response.statusCode() == 200
-                        ? Future.succeededFuture(body)
-                        : Future.failedFuture(new IOException("HTTP " + response.statusCode() + " " + body)));
+    private static <T> T awaitReply(CompletableFuture<T> reply) {
+        try {
+            return reply.join();
+        } catch (CompletionException error) {
+            throw error.getCause() instanceof UncheckedIOException cause ? cause : error;
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.interlock.protocol.simulator;
 
 import static io.interlock.core.Ranges.checkNumber;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.interlock.core.InvalidInputException;
 import java.util.List;
 import java.util.Map;
@@ -113,8 +114,25 @@ public final class ControlMessages {
     /** The reply to {@code GET /state}. */
     public record TrueState(List<String> closedDevices, List<String> liveSensors) {}
 
-    /** A command that caused an accident. */
-    public record Accident(String kind, String device, String permitId) {}
+    /**
+     * A contact movement that no command caused: a protection trip, or an auto-reclose if {@code closed}.
+     *
+     * @param delayMs the time from the arrival of the harmed command at its drive; negative if the movement came first
+     */
+    public record Trip(String device, boolean closed, long delayMs) {}
+
+    /** A command that caused an accident. {@code cause} is the trip without which the command was safe, if any. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Accident(
+            String kind,
+            String device,
+            String permitId,
+            @Nullable Trip cause) {
+        /** Returns whether the command was already dispatched when a trip made it unsafe, which no interlock can prevent. */
+        public boolean isCausedByLaterTrip() {
+            return cause != null && cause.delayMs() >= 0;
+        }
+    }
 
     /** The reply to {@code GET /accidents}. */
     public record Accidents(long count, Map<String, Long> countsByKind, List<Accident> latest) {}

@@ -1,15 +1,16 @@
 package io.interlock.simulator.grid;
 
 import io.interlock.core.model.SwitchKind;
+import io.interlock.physics.AccidentKind;
 import io.interlock.protocol.simulator.ControlMessages.Accident;
 import io.interlock.protocol.simulator.ControlMessages.Accidents;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
 import io.interlock.protocol.simulator.ControlMessages.Stuck;
+import io.interlock.protocol.simulator.ControlMessages.Trip;
 import io.interlock.simulator.grid.PointCatalog.Device;
 import io.interlock.simulator.link.GridToHost;
 import io.interlock.simulator.link.HostToGrid.Operate;
 import io.interlock.simulator.link.SimulatorEnvironment;
-import io.interlock.simulator.physics.AccidentKind;
 import io.interlock.simulator.recording.FieldEvent;
 import io.interlock.transport.Cancellable;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes accepted commands: the synchronizer's wait, the travel, and the accident that the movement causes. A drive
@@ -41,13 +43,15 @@ final class Drives {
     private static final class Operation {
         final Device device;
         final Operate command;
+        final long arrivalTimeNs;
         Cancellable timer = () -> {};
         boolean isTraveling;
         boolean hasCausedAccident;
 
-        Operation(Device device, Operate command) {
+        Operation(Device device, Operate command, long arrivalTimeNs) {
             this.device = device;
             this.command = command;
+            this.arrivalTimeNs = arrivalTimeNs;
         }
     }
 
@@ -92,7 +96,7 @@ final class Drives {
 
     void startOperation(Device device, Operate command) {
         List<Operation> earlierOperations = getOperations(device);
-        Operation operation = new Operation(device, command);
+        Operation operation = new Operation(device, command, environment.loop().getMonotonicTimeNs());
         operationsByDevice.computeIfAbsent(device.id(), id -> new ArrayList<>()).add(operation);
         if (isManual) {
             endManualOperations(device);
@@ -170,12 +174,17 @@ final class Drives {
         if (operation.hasCausedAccident || equipment.isClosed(device) == command.close()) {
             return;
         }
-        AccidentKind kind = equipment.getPhysics().findAccident(device.index(), command.synchronize());
+        AccidentKind kind = findAccident(operation);
         if (kind != null) {
             operation.hasCausedAccident = true;
-            accidentLog.addAccident(new Accident(kind.name(), device.id(), command.permitId()));
+            Trip cause = equipment.getTrips().findCause(operation.arrivalTimeNs, () -> findAccident(operation) != null);
+            accidentLog.addAccident(new Accident(kind.name(), device.id(), command.permitId(), cause));
             recordEvent(new FieldEvent.AccidentOccurred(device.station(), command.permitId(), device.id(), kind));
         }
+    }
+
+    private @Nullable AccidentKind findAccident(Operation operation) {
+        return equipment.getPhysics().findAccident(operation.device.index(), operation.command.synchronize());
     }
 
     private void endOperation(Operation operation, boolean hasMoved, String detail) {

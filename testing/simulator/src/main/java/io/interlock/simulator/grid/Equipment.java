@@ -1,14 +1,16 @@
 package io.interlock.simulator.grid;
 
 import io.interlock.core.model.Position;
+import io.interlock.physics.PhysicalGrid;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
 import io.interlock.protocol.station.StationProtocol;
 import io.interlock.protocol.station.SwitchState;
 import io.interlock.simulator.grid.PointCatalog.Device;
 import io.interlock.simulator.grid.PointCatalog.FieldPoint;
 import io.interlock.simulator.grid.PointCatalog.Sensor;
-import io.interlock.simulator.physics.PhysicalGrid;
+import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.simulator.recording.FieldEvent;
+import io.interlock.transport.EventLoop;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -34,6 +36,8 @@ final class Equipment {
     private final IntBuffer storedValues;
     private final boolean isManual;
     private final PhysicalGrid physics;
+    private final TripHistory trips;
+    private final EventLoop loop;
     private final Consumer<FieldEvent> eventListener;
     private final ObjIntConsumer<FieldPoint> publisher;
     private final Map<Integer, List<Sensor>> sensorsByNode = new HashMap<>();
@@ -44,11 +48,12 @@ final class Equipment {
             PointCatalog catalog,
             IntBuffer storedValues,
             boolean isManual,
-            Consumer<FieldEvent> eventListener,
+            SimulatorEnvironment environment,
             ObjIntConsumer<FieldPoint> publisher) {
         this.storedValues = storedValues;
         this.isManual = isManual;
-        this.eventListener = eventListener;
+        loop = environment.loop();
+        eventListener = environment.eventListener();
         this.publisher = publisher;
         for (Device device : catalog.getDevices()) {
             if ((storedValues.get(device.index()) & IS_STORED) == 0) {
@@ -57,6 +62,7 @@ final class Equipment {
             }
         }
         physics = new PhysicalGrid(catalog.getModel(), index -> (storedValues.get(index) & IS_CLOSED) != 0);
+        trips = new TripHistory(physics);
         catalog.getDevices().forEach(this::recordDevice);
         for (Sensor sensor : catalog.getSensors()) {
             sensorsByNode
@@ -70,12 +76,16 @@ final class Equipment {
         return physics;
     }
 
+    TripHistory getTrips() {
+        return trips;
+    }
+
     boolean isClosed(Device device) {
         return physics.isClosed(device.index());
     }
 
     boolean isLive(String nodeId) {
-        return physics.isLive(physics.getNodeIndex(nodeId));
+        return physics.isLive(nodeId);
     }
 
     Indication getIndication(Device device) {
@@ -112,9 +122,17 @@ final class Equipment {
             case FAULTY -> contact | REPORTS_FAULTY;
             case BAD_QUALITY -> contact | REPORTS_BAD_QUALITY;
         };
+        if ((bits & IS_CLOSED) != contact) {
+            trips.recordMovement(device, contact == 0, loop.getMonotonicTimeNs());
+        }
         if (storedValues.get(device.index()) != (IS_STORED | bits)) {
             storeDevice(device, bits);
         }
+    }
+
+    void tripBreaker(Device breaker) {
+        trips.recordMovement(breaker, false, loop.getMonotonicTimeNs());
+        moveContact(breaker, false);
     }
 
     void startTravel(Device device) {

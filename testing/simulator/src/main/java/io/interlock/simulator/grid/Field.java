@@ -2,6 +2,7 @@ package io.interlock.simulator.grid;
 
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
+import io.interlock.physics.Outages;
 import io.interlock.protocol.simulator.ControlMessages.Accidents;
 import io.interlock.protocol.simulator.ControlMessages.Counters;
 import io.interlock.protocol.simulator.ControlMessages.DeviceState;
@@ -38,8 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Call every method on the loop of the environment.
  */
 public final class Field {
-    private static final double BLACKOUT_FRACTION = 0.4;
-    private static final int ISLAND_COUNT = 6;
+
     private static final double SILENT_FRACTION = 0.1;
     private static final double BAD_QUALITY_FRACTION = 0.005;
 
@@ -64,10 +64,11 @@ public final class Field {
         this.catalog = catalog;
         loop = environment.loop();
         stations = new StationRegistry(loop, catalog, this::prepareStationStart);
-        equipment = new Equipment(catalog, storedValues, isManual, environment.eventListener(), stations::publishValue);
+        equipment = new Equipment(catalog, storedValues, isManual, environment, stations::publishValue);
         drives = new Drives(environment, equipment, stations, isManual);
         disturbances = new Disturbances(environment, catalog, equipment);
-        outages = new Outages(catalog, equipment);
+        outages = new Outages(
+                catalog.getModel(), equipment.getPhysics(), index -> equipment.tripBreaker(catalog.getDevice(index)));
         listener = environment
                 .network()
                 .listen(
@@ -150,11 +151,14 @@ public final class Field {
         switch (request.name()) {
             case NORMAL -> restoreNormalState();
             case POSITION_CHANGES -> selectUpdateSource(true);
-            case BLACKOUT -> outages.blackOutRegion(BLACKOUT_FRACTION, random);
-            case ISLANDS -> outages.splitGrid(ISLAND_COUNT, random);
+            case BLACKOUT -> outages.blackOutRegion(random);
+            case ISLANDS -> outages.splitGrid(random);
             case DEGRADED -> degradeTelemetry(random);
         }
-        return outages.summarizeGrid();
+        List<ModelDefinition.Load> loads = getModel().loads();
+        long deadLoadCount =
+                loads.stream().filter(load -> !equipment.isLive(load.node())).count();
+        return new GridSummary(equipment.getPhysics().findIslands().size(), loads.size(), (int) deadLoadCount);
     }
 
     public DeviceState getDeviceState(String deviceId) {

@@ -107,10 +107,6 @@ public final class PointCatalog {
         return getElement(lines, "line", id);
     }
 
-    String getStationOfNode(String nodeId) {
-        return getElement(nodes, "node", nodeId).station();
-    }
-
     static <T> T getElement(Map<String, T> elements, String kind, String id) {
         T element = elements.get(id);
         if (element == null) {

@@ -2,8 +2,8 @@ package io.interlock.simulator.recording;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.interlock.physics.AccidentKind;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
-import io.interlock.simulator.physics.AccidentKind;
 
 /** Something that happened in the field. The listener that receives it supplies the time. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")

@@ -4,10 +4,12 @@ import io.interlock.client.ClientSettings;
 import io.interlock.client.ClusterFile;
 import io.interlock.client.InterlockClient;
 import io.interlock.client.ServiceStatus;
+import io.interlock.client.Session;
 import io.interlock.protocol.simulator.ControlMessages.Accident;
 import io.interlock.protocol.simulator.ControlMessages.Accidents;
 import io.interlock.protocol.simulator.ControlMessages.Counters;
 import io.interlock.protocol.simulator.ControlMessages.GridSummary;
+import io.interlock.protocol.simulator.ControlMessages.Scenario;
 import io.interlock.protocol.simulator.ControlMessages.ScenarioRequest;
 import io.interlock.workload.SimulatorClient;
 import io.interlock.workload.bench.BenchReport.Outcomes;
@@ -18,15 +20,20 @@ import io.interlock.workload.operator.Exchange;
 import io.interlock.workload.operator.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the workload once against a cluster with a simulated field, and reports what both observed. */
 public final class Benchmark {
     private static final int MAX_LISTED_ACCIDENT_COUNT = 10;
+    private static final int SAMPLE_PERIOD_SECONDS = 5;
     private static final long STATUS_TIMEOUT_MS = 2000;
     private static final long DRIVE_POLL_PERIOD_MS = 250;
     private static final long DRIVE_TIMEOUT_MS = 12_000;
@@ -34,9 +41,16 @@ public final class Benchmark {
     private final ClusterFile cluster;
     private final InterlockClient client;
     private final SimulatorClient simulator;
+    private final Session session;
     private final Map<String, Long> processIds;
 
-    private record Measurement(double seconds, double movementRate, double updateRate, List<ProcessUsage> processes) {}
+    private record Measurement(
+            double seconds,
+            double movementRate,
+            double updateRate,
+            List<ProcessUsage> processes,
+            BenchReport.ReplicaLoad replicaLoad,
+            ClusterFile.@Nullable Replica killedLeader) {}
 
     /** {@code processIds} names processes to measure besides the replicas and gateways of {@code cluster}. */
     public Benchmark(
@@ -45,27 +59,35 @@ public final class Benchmark {
         this.client = client;
         this.simulator = simulator;
         this.processIds = processIds;
+        session = client.openSession(cluster.getToken("operator1"));
     }
 
     /** Blocks for the whole run. {@code exchangeListener} sees every exchange, on one thread. */
     public BenchReport runBenchmark(BenchSettings settings, Consumer<Exchange> exchangeListener)
             throws InterruptedException {
+        if (settings.leaderKillSeconds() != null) {
+            LeaderKiller.requireLocalCluster(cluster);
+        }
         ClientWarmUp.exerciseClient();
         long initialAccidentCount = simulator.getAccidents().count();
         GridSummary grid = prepareField(settings);
         ExchangeStatistics statistics = new ExchangeStatistics();
         Measurement measurement;
-        try (Workload workload = new Workload(
-                settings.workload(),
-                cluster,
-                client,
-                simulator,
-                exchangeListener.andThen(statistics::recordExchange))) {
-            // The model is garbage by now. Collecting it later would pause the measurement.
+        try (ReplicaSampler sampler = new ReplicaSampler(cluster, session);
+                Workload workload = new Workload(
+                        settings.workload(),
+                        settings.restoration(),
+                        cluster,
+                        client,
+                        simulator,
+                        exchangeListener.andThen(statistics::recordExchange))) {
+            // A replica loads classes for its first scrape, and the set-up leaves garbage. Neither may pause the
+            // measurement.
+            sampler.readMetrics().join();
             System.gc();
             workload.start();
             Thread.sleep(Duration.ofSeconds(settings.warmUpSeconds()));
-            measurement = measureInterval(statistics, settings.durationSeconds());
+            measurement = measureInterval(statistics, sampler, settings);
         }
         List<ServiceStatus> statuses = collectReplicaStatuses();
         waitForDrives();
@@ -77,16 +99,23 @@ public final class Benchmark {
                 statistics.summarizeLatencies(),
                 computeRates(outcomes, measurement),
                 outcomes,
+                statistics.summarizeOpenings(),
                 statuses.stream()
                         .mapToInt(ServiceStatus::outstandingPermitCount)
                         .max()
                         .orElse(0),
+                measurement.replicaLoad(),
+                measurement.killedLeader(),
                 assessSafety(initialAccidentCount, statuses),
                 measurement.processes());
     }
 
     private @Nullable GridSummary prepareField(BenchSettings settings) {
         simulator.updateSettings(settings.field());
+        if (settings.restoration() != null) {
+            // A storm is relative to the normal state.
+            simulator.applyScenario(new ScenarioRequest(Scenario.NORMAL, null));
+        }
         GridSummary grid = null;
         for (var scenario : settings.scenarios()) {
             grid = simulator.applyScenario(
@@ -95,13 +124,24 @@ public final class Benchmark {
         return grid;
     }
 
-    private Measurement measureInterval(ExchangeStatistics statistics, int durationSeconds)
+    private Measurement measureInterval(ExchangeStatistics statistics, ReplicaSampler sampler, BenchSettings settings)
             throws InterruptedException {
         ProcessMonitor monitor = new ProcessMonitor(cluster, processIds);
         Counters initialCounters = simulator.getCounters();
         long startTimeNs = System.nanoTime();
         statistics.startMeasurement(startTimeNs);
-        Thread.sleep(Duration.ofSeconds(durationSeconds));
+        ClusterFile.Replica killedLeader = null;
+        CompletableFuture<?> sample = CompletableFuture.allOf();
+        for (int second = 0; second < settings.durationSeconds(); second++) {
+            if (Objects.equals(settings.leaderKillSeconds(), second)) {
+                sampler.readMetrics().join();
+                killedLeader = LeaderKiller.killLeader(cluster, session);
+            } else if (second % SAMPLE_PERIOD_SECONDS == 0 && sample.isDone()) {
+                sample = sampler.takeSample();
+            }
+            TimeUnit.NANOSECONDS.sleep(startTimeNs + TimeUnit.SECONDS.toNanos(second + 1L) - System.nanoTime());
+        }
+        sampler.takeSample().join();
         List<ProcessUsage> processes = monitor.measureProcesses();
         Counters counters = simulator.getCounters();
         double fieldSeconds = (counters.timeNs() - initialCounters.timeNs()) / 1e9;
@@ -109,7 +149,9 @@ public final class Benchmark {
                 (System.nanoTime() - startTimeNs) / 1e9,
                 (counters.executedCommandCount() - initialCounters.executedCommandCount()) / fieldSeconds,
                 (counters.sentUpdateCount() - initialCounters.sentUpdateCount()) / fieldSeconds,
-                processes);
+                processes,
+                sampler.summarizeSamples(),
+                killedLeader);
     }
 
     /** A device that is still in travel can cause an accident at its end position. */
@@ -141,13 +183,19 @@ public final class Benchmark {
     private Safety assessSafety(long initialAccidentCount, List<ServiceStatus> statuses) {
         Accidents accidents = simulator.getAccidents();
         long accidentCount = accidents.count() - initialAccidentCount;
-        List<Accident> latest = accidents.latest().reversed().stream()
-                .limit(Math.clamp(accidentCount, 0, MAX_LISTED_ACCIDENT_COUNT))
+        List<Accident> accidentsOfRun = accidents.latest().reversed().stream()
+                .limit(Math.max(0, accidentCount))
+                .toList();
+        long tripAccidentCount =
+                accidentsOfRun.stream().filter(Accident::isCausedByLaterTrip).count();
+        List<Accident> latest = accidentsOfRun.stream()
+                .sorted(Comparator.comparing(Accident::isCausedByLaterTrip))
+                .limit(MAX_LISTED_ACCIDENT_COUNT)
                 .toList();
         long mismatchCount = statuses.stream()
                 .mapToLong(ServiceStatus::verificationMismatchCount)
                 .sum();
-        return new Safety(accidentCount, latest, mismatchCount, statuses.size());
+        return new Safety(accidentCount - tripAccidentCount, tripAccidentCount, latest, mismatchCount, statuses.size());
     }
 
     private static Rates computeRates(Outcomes outcomes, Measurement measurement) {

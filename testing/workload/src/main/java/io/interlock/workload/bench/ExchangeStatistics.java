@@ -2,6 +2,7 @@ package io.interlock.workload.bench;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Request;
 import io.interlock.core.rules.Reason;
 import io.interlock.workload.bench.BenchReport.Latencies;
 import io.interlock.workload.bench.BenchReport.Latency;
@@ -13,11 +14,17 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Summarizes exchanges. Those scheduled before {@link #startMeasurement} count only as warm-up latency. */
 final class ExchangeStatistics {
     private static final int BUSY_STATION_COUNT = 10;
 
+    /** Version 1.0.0 marks a refusal at a work limit only by this text. */
+    private static final String UNDECIDED_TEXT = "too many positions are uncertain to prove it safe";
+
+    private final OpeningStatistics openings = new OpeningStatistics();
+    private final LatencyRecorder overallRecorder = new LatencyRecorder();
     private final LatencyRecorder warmUpRecorder = new LatencyRecorder();
     private final Map<Purpose, LatencyRecorder> recorders = new EnumMap<>(Purpose.class);
     private final Map<String, Long> refusalsByReason = new TreeMap<>();
@@ -32,6 +39,8 @@ final class ExchangeStatistics {
     private long refusedCount;
     private long dispatchedCount;
     private long voidedCount;
+    private long decisionCount;
+    private long undecidedCount;
 
     synchronized void startMeasurement(long timeNs) {
         startTimeNs = timeNs;
@@ -43,26 +52,42 @@ final class ExchangeStatistics {
             firstCommandTimeNs = exchange.scheduledTimeNs();
             firstCommandMs = LatencyRecorder.computeLatencyUs(exchange) / 1000.0;
         }
+        Purpose purpose =
+                exchange.purpose() == Purpose.REPEATED_OPENING ? Purpose.EMERGENCY_OPENING : exchange.purpose();
+        if (purpose == Purpose.EMERGENCY_OPENING && exchange.request() instanceof Request.Command command) {
+            openings.recordExchange(exchange, command, startTimeNs);
+        }
         if (exchange.scheduledTimeNs() < startTimeNs) {
             warmUpRecorder.recordExchange(exchange);
             return;
         }
-        getRecorder(exchange.purpose()).recordExchange(exchange);
+        getRecorder(purpose).recordExchange(exchange);
+        if (purpose != Purpose.EMPTY_ENTRY) {
+            overallRecorder.recordExchange(exchange);
+        }
         gapDetector.recordExchange(exchange);
         if (exchange.reply() == null) {
             failuresByStatus.merge(String.valueOf(exchange.httpStatus()), 1L, Long::sum);
-        } else if (exchange.reply() instanceof Decision decision && exchange.purpose() != Purpose.HELD_PERMIT) {
-            countDecision(decision, exchange.purpose() == Purpose.DISPATCH);
+        } else if (exchange.reply() instanceof Decision decision) {
+            decisionCount++;
+            undecidedCount += isUndecided(decision) ? 1 : 0;
+            if (purpose == Purpose.COMMAND || purpose == Purpose.DISPATCH) {
+                countDecision(decision, purpose == Purpose.DISPATCH);
+            }
         }
     }
 
     synchronized Latencies summarizeLatencies() {
         return new Latencies(
+                overallRecorder.summarizeLatency(),
                 summarizeLatency(Purpose.COMMAND),
                 summarizeLatency(Purpose.DISPATCH),
                 summarizeLatency(Purpose.EMPTY_ENTRY),
                 summarizeLatency(Purpose.CANCELLATION),
                 summarizeLatency(Purpose.HELD_PERMIT),
+                summarizeLatency(Purpose.EMERGENCY_OPENING),
+                summarizeLatency(Purpose.OVERRIDE),
+                summarizeLatency(Purpose.TAG),
                 warmUpRecorder.summarizeLatency(),
                 firstCommandMs,
                 gapDetector.getLongestGapMs());
@@ -79,18 +104,30 @@ final class ExchangeStatistics {
                 refusedCount,
                 dispatchedCount,
                 voidedCount,
+                decisionCount,
+                undecidedCount,
                 busyStationCommandCount,
                 refusalsByReason,
                 voidedPermitsByReason,
                 failuresByStatus);
     }
 
+    synchronized BenchReport.Openings summarizeOpenings() {
+        return openings.summarizeOpenings();
+    }
+
+    static void countReasons(Stream<Reason> reasons, Map<String, Long> countsByCode) {
+        reasons.map(Reason::code).distinct().forEach(code -> countsByCode.merge(code.name(), 1L, Long::sum));
+    }
+
+    private static boolean isUndecided(Decision decision) {
+        return decision.outcome() == Outcome.REFUSED
+                && decision.reasons().stream()
+                        .allMatch(reason -> reason.message().contains(UNDECIDED_TEXT));
+    }
+
     private void countDecision(Decision decision, boolean isDispatch) {
-        Map<String, Long> countsByReason = isDispatch ? voidedPermitsByReason : refusalsByReason;
-        decision.reasons().stream()
-                .map(Reason::code)
-                .distinct()
-                .forEach(code -> countsByReason.merge(code.name(), 1L, Long::sum));
+        countReasons(decision.reasons().stream(), isDispatch ? voidedPermitsByReason : refusalsByReason);
         int refusal = decision.outcome() == Outcome.REFUSED ? 1 : 0;
         if (isDispatch) {
             voidedCount += refusal;

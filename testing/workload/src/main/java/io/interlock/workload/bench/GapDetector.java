@@ -33,12 +33,12 @@ public final class GapDetector {
             longestGapNs = Math.max(
                     longestGapNs, silence.endTimeNs() - Math.max(silence.startTimeNs(), exchange.scheduledTimeNs()));
         }
-        if (exchange.reply() == null || current.endTimeNs() - current.startTimeNs() <= longestGapNs) {
+        if (!exchange.isAnswered() || current.endTimeNs() - current.startTimeNs() <= longestGapNs) {
             silences.removeFirst();
         } else if (silences.size() > MAX_SILENCE_COUNT) {
             silences.removeLast();
         }
-        if (exchange.reply() != null) {
+        if (exchange.isAnswered()) {
             lastAnswerTimeNs = exchange.answerTimeNs();
         }
     }

@@ -17,12 +17,12 @@ final class LatencyRecorder {
 
     static long computeLatencyUs(Exchange exchange) {
         long latencyUs = TimeUnit.NANOSECONDS.toMicros(exchange.answerTimeNs() - exchange.scheduledTimeNs());
-        return exchange.reply() == null ? Math.max(latencyUs, FAILURE_LATENCY_US) : latencyUs;
+        return exchange.isAnswered() ? latencyUs : Math.max(latencyUs, FAILURE_LATENCY_US);
     }
 
     void recordExchange(Exchange exchange) {
         long latencyUs = computeLatencyUs(exchange);
-        if (exchange.reply() == null) {
+        if (!exchange.isAnswered()) {
             failureCount++;
         }
         if (latencyUs > DEADLINE_US) {

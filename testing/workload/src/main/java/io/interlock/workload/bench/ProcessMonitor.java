@@ -19,11 +19,15 @@ final class ProcessMonitor {
     private record MonitoredProcess(String id, ProcessHandle handle, long initialCpuTimeNs) {}
 
     ProcessMonitor(ClusterFile cluster, Map<String, Long> otherProcessIds) {
-        if (cluster.getReplicaUrls().stream().allMatch(url -> url.contains("://127."))) {
+        if (isOnThisHost(cluster)) {
             cluster.replicas().forEach(replica -> addProcess(replica.id(), replica.pid()));
             cluster.gateways().forEach(gateway -> addProcess(gateway.id(), gateway.pid()));
         }
         otherProcessIds.forEach(this::addProcess);
+    }
+
+    static boolean isOnThisHost(ClusterFile cluster) {
+        return cluster.getReplicaUrls().stream().allMatch(url -> url.contains("://127."));
     }
 
     List<ProcessUsage> measureProcesses() {

@@ -1,13 +1,16 @@
 package io.interlock.workload.bench;
 
+import io.interlock.client.ClusterFile;
 import io.interlock.protocol.simulator.ControlMessages.Accident;
 import io.interlock.protocol.simulator.ControlMessages.GridSummary;
+import io.interlock.protocol.simulator.ControlMessages.Trip;
 import io.interlock.workload.bench.BenchReport.Latencies;
 import io.interlock.workload.bench.BenchReport.Latency;
 import io.interlock.workload.bench.BenchReport.Outcomes;
 import io.interlock.workload.bench.BenchReport.ProcessUsage;
 import io.interlock.workload.bench.BenchReport.Rates;
 import io.interlock.workload.bench.BenchReport.Safety;
+import io.interlock.workload.operator.RestorationSettings;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
@@ -24,6 +27,8 @@ public final class ReportFormatter {
         formatter.appendLoad(report);
         formatter.appendLatencies(report.latency());
         formatter.appendOutcomes(report.outcomes(), report.outstandingPermitCount());
+        formatter.appendOpenings(report.emergencyOpenings());
+        formatter.appendReplicaLoad(report.replicaLoad());
         formatter.appendProcesses(report.processes());
         formatter.appendSafety(report.safety());
         return formatter.output.toString();
@@ -40,6 +45,17 @@ public final class ReportFormatter {
                     "After %s: %d islands, %,d of %,d loads dead%n",
                     settings.scenarios(), grid.islandCount(), grid.deadLoadCount(), grid.loadCount());
         }
+        RestorationSettings restoration = settings.restoration();
+        if (restoration != null) {
+            output.format(
+                    "Restoration: %d%% of the stations silent, %,d holds, %,d tags%n",
+                    restoration.silentPercent(), restoration.holdCount(), restoration.tagCount());
+        }
+        ClusterFile.Replica leader = report.killedLeader();
+        if (leader != null) {
+            output.format(
+                    "After %d s: kill -9 %d, the leader %s%n", settings.leaderKillSeconds(), leader.pid(), leader.id());
+        }
         Rates rates = report.rates();
         output.format(
                 "Each second: %,.1f commands, %,.1f decisions, %,.1f device movements, %,.0f updates%n",
@@ -55,6 +71,10 @@ public final class ReportFormatter {
         appendLatency("empty entry", latencies.emptyEntry());
         appendLatency("cancellation", latencies.cancellation());
         appendLatency("held permit", latencies.heldPermit());
+        appendLatency("emergency", latencies.emergencyOpening());
+        appendLatency("override", latencies.override());
+        appendLatency("tag", latencies.tag());
+        appendLatency("all", latencies.all());
         appendLatency("warm-up", latencies.warmUp());
         output.format("First command: %.1f ms%n", latencies.firstCommandMs());
         output.format("Longest gap without an answer: %.1f ms%n", latencies.longestGapMs());
@@ -84,10 +104,40 @@ public final class ReportFormatter {
                 "Permits: %,d dispatched, %,d voided, %,d outstanding at the end%n",
                 outcomes.dispatchedCount(), outcomes.voidedCount(), outstandingPermitCount);
         appendCounts(outcomes.voidedPermitsByReason());
+        long dispatchCount = outcomes.dispatchedCount() + outcomes.voidedCount();
+        Map<String, Long> voided = outcomes.voidedPermitsByReason();
+        appendShare("Dispatches of preempted permits", voided.getOrDefault("PERMIT_PREEMPTED", 0L), dispatchCount);
+        appendShare("Dispatches after a section changed", voided.getOrDefault("SECTION_CHANGED", 0L), dispatchCount);
+        appendShare("Undecided refusals", outcomes.undecidedCount(), outcomes.decisionCount());
         if (!outcomes.failuresByStatus().isEmpty()) {
-            output.format("Failed requests by HTTP status%n");
+            output.format("Failed or rejected requests by HTTP status%n");
             appendCounts(outcomes.failuresByStatus());
         }
+    }
+
+    private void appendOpenings(BenchReport.Openings openings) {
+        if (openings.count() > 0) {
+            output.format(
+                    "%nEmergency openings: %,d requested, %,d dispatched, %,d of them with an override%n",
+                    openings.count(), openings.dispatchedCount(), openings.overriddenCount());
+            appendShare("Blocked openings", openings.blockedCount(), openings.count());
+            appendCounts(openings.blockedByReason());
+            output.format(
+                    "Longest time that an opening stayed blocked: %.1f s%n", openings.longestBlockedMs() / 1000.0);
+        }
+    }
+
+    private void appendReplicaLoad(BenchReport.ReplicaLoad load) {
+        output.format(
+                "%nOutstanding permits: mean %,.0f, max %,d. Stations that were not fresh: mean %,.0f%n",
+                load.meanPermitCount(), load.maxPermitCount(), load.meanStaleStationCount());
+        if (load.longestRequestMs() != null) {
+            output.format("Longest request on the state thread, warm-up included: %.1f ms%n", load.longestRequestMs());
+        }
+    }
+
+    private void appendShare(String label, long count, long totalCount) {
+        output.format("%s: %,d of %,d (%.2f%%)%n", label, count, totalCount, 100.0 * count / Math.max(1, totalCount));
     }
 
     private void appendCounts(Map<String, Long> counts) {
@@ -112,8 +162,21 @@ public final class ReportFormatter {
                 "%nVerification mismatches: %,d (%d replicas responded)%n",
                 safety.verificationMismatchCount(), safety.respondingReplicaCount());
         output.format("Accidents: %,d%n", safety.accidentCount());
-        for (Accident accident : safety.latestAccidents()) {
-            output.format("  %s at %s (permit %s)%n", accident.kind(), accident.device(), accident.permitId());
+        output.format("Further accidents that a trip after the dispatch caused: %,d%n", safety.tripAccidentCount());
+        safety.latestAccidents().forEach(this::appendAccident);
+    }
+
+    private void appendAccident(Accident accident) {
+        output.format("  %s at %s (permit %s)", accident.kind(), accident.device(), accident.permitId());
+        Trip trip = accident.cause();
+        if (trip != null) {
+            output.format(
+                    ": %s %s %,d ms %s the command arrived",
+                    trip.device(),
+                    trip.closed() ? "reclosed" : "tripped",
+                    Math.abs(trip.delayMs()),
+                    accident.isCausedByLaterTrip() ? "after" : "before");
         }
+        output.format("%n");
     }
 }

@@ -8,6 +8,7 @@ import io.interlock.client.Session;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.protocol.simulator.ControlMessages.Settings;
+import io.interlock.workload.Batches;
 import io.interlock.workload.SimulatorClient;
 import io.interlock.workload.bench.BenchReport;
 import io.interlock.workload.bench.BenchSettings;
@@ -19,30 +20,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Kills the leader under storm load, and then reads every acknowledged decision back from the survivors. */
 final class StormScene {
+    private static final int LEADER_KILL_SECONDS = 7;
     private static final BenchSettings STORM = new BenchSettings(
-            WorkloadSettings.STORM, new Settings(BenchSettings.STORM_UPDATE_RATE, 100), List.of(), 8, 15);
-    /** The kill follows this many commands, which is the middle of the measured interval. */
-    private static final int KILL_COMMAND_COUNT =
-            STORM.workload().commandRate() * (STORM.warmUpSeconds() + STORM.durationSeconds() / 2);
+            WorkloadSettings.STORM,
+            new Settings(BenchSettings.STORM_UPDATE_RATE, 100),
+            List.of(),
+            null,
+            8,
+            15,
+            LEADER_KILL_SECONDS);
 
-    private static final int READ_BATCH_SIZE = 50;
-
-    private final ClusterFile cluster;
     private final Session session;
     private final Benchmark benchmark;
     private final Narrator narrator;
     private final List<Decision> decisions = new ArrayList<>();
-    private final CompletableFuture<Boolean> killTrigger = new CompletableFuture<>();
-    private final CompletableFuture<String> killedReplicaId = killTrigger.thenApplyAsync(unused -> killLeader());
-    private int commandCount;
-    private int dispatchCountAfterKill;
+    private long lastAnswerTimeNs;
+    private long lastDispatchTimeNs;
 
     StormScene(ClusterFile cluster, InterlockClient client, SimulatorClient simulator, Narrator narrator) {
-        this.cluster = cluster;
         this.narrator = narrator;
         session = client.openSession(cluster.getToken(OperatorActions.FIRST_OPERATOR));
         benchmark = new Benchmark(cluster, client, simulator, Map.of());
@@ -59,11 +60,13 @@ final class StormScene {
                 STORM.workload().commandRate()));
         BenchReport report = benchmark.runBenchmark(STORM, this::recordExchange);
         narrator.printPreformatted("\n" + ReportFormatter.formatReport(report) + "\n");
-        requireOutcome(killTrigger.isDone(), KILL_COMMAND_COUNT + " commands before the kill");
-        String oldLeaderId = killedReplicaId.join();
-        requireOutcome(dispatchCountAfterKill > 0, "dispatches after the kill of " + oldLeaderId);
+        String oldLeaderId = Objects.requireNonNull(report.killedLeader()).id();
+        long secondsWithoutDispatch = TimeUnit.NANOSECONDS.toSeconds(lastAnswerTimeNs - lastDispatchTimeNs);
+        requireOutcome(
+                secondsWithoutDispatch < (STORM.durationSeconds() - LEADER_KILL_SECONDS) / 2,
+                "dispatches after the kill of " + oldLeaderId);
         requireOutcome(!report.safety().hasViolation(), "no accident and no verification mismatch");
-        verifyDecisions();
+        Batches.runInBatches(decisions, this::verifyDecision);
         narrator.printText(String.format(
                 Locale.ROOT,
                 "Replica %s took over from %s. All %,d acknowledged decisions were read back from the log.",
@@ -73,43 +76,12 @@ final class StormScene {
     }
 
     private void recordExchange(Exchange exchange) {
-        if (exchange.purpose() == Exchange.Purpose.COMMAND && ++commandCount == KILL_COMMAND_COUNT) {
-            killTrigger.complete(true);
-        }
+        lastAnswerTimeNs = exchange.answerTimeNs();
         if (exchange.reply() instanceof Decision decision) {
             decisions.add(decision);
-            if (killedReplicaId.isDone() && decision.outcome() == Outcome.DISPATCHED) {
-                dispatchCountAfterKill++;
+            if (decision.outcome() == Outcome.DISPATCHED) {
+                lastDispatchTimeNs = exchange.answerTimeNs();
             }
-        }
-    }
-
-    private String killLeader() {
-        List<ClusterFile.Replica> leaders = new ArrayList<>();
-        OperatorActions.waitUntil(() -> leaders.addAll(findLeaders()), "a leader");
-        ClusterFile.Replica leader = leaders.getFirst();
-        requireOutcome(
-                ProcessHandle.of(leader.pid())
-                        .map(ProcessHandle::destroyForcibly)
-                        .orElse(false),
-                "a running process " + leader.pid());
-        narrator.printText("kill -9 %d: the leader, %s, is gone.".formatted(leader.pid(), leader.id()));
-        return leader.id();
-    }
-
-    private List<ClusterFile.Replica> findLeaders() {
-        String leaderId = session.getStatus().join().leaderId();
-        return cluster.replicas().stream()
-                .filter(replica -> replica.id().equals(leaderId))
-                .toList();
-    }
-
-    private void verifyDecisions() {
-        for (int startIndex = 0; startIndex < decisions.size(); startIndex += READ_BATCH_SIZE) {
-            List<Decision> batch =
-                    decisions.subList(startIndex, Math.min(startIndex + READ_BATCH_SIZE, decisions.size()));
-            CompletableFuture.allOf(batch.stream().map(this::verifyDecision).toArray(CompletableFuture<?>[]::new))
-                    .join();
         }
     }
 

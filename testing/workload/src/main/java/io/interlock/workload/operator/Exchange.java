@@ -1,5 +1,7 @@
 package io.interlock.workload.operator;
 
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,27 @@ public record Exchange(
         DISPATCH,
         CANCELLATION,
         HELD_PERMIT,
-        EMPTY_ENTRY
+        EMPTY_ENTRY,
+        /** The first request for an emergency opening. */
+        EMERGENCY_OPENING,
+        /** The same opening again, with an override or after it was blocked. */
+        REPEATED_OPENING,
+        OVERRIDE,
+        TAG
+    }
+
+    /** A request that the state of its resource forbids, such as a tag on a moving device. */
+    static final int CONFLICT_STATUS = 409;
+
+    /** Returns whether the service decided the request. A rejection with status 409 is a decision too. */
+    public boolean isAnswered() {
+        return reply != null || httpStatus == CONFLICT_STATUS;
+    }
+
+    @Nullable
+    String findIssuedPermitId() {
+        return reply instanceof Decision decision && decision.outcome() == Outcome.PERMITTED
+                ? decision.permitId()
+                : null;
     }
 }

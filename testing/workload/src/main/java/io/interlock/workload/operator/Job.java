@@ -1,5 +1,7 @@
 package io.interlock.workload.operator;
 
+import io.interlock.core.model.Action;
+import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.workload.operator.Procedure.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,17 +10,28 @@ import java.util.random.RandomGenerator;
 /** One operator's progress through a procedure and back. After a refusal, the operator undoes the steps so far. */
 final class Job {
     private static final int MAX_RESTORATION_FAILURE_COUNT = 20;
+    private static final int MAX_RECLOSING_FAILURE_COUNT = 2;
 
     private final Procedure procedure;
     private final String operator;
     private final List<Step> forwardSteps;
     private final List<Step> restorationSteps = new ArrayList<>();
     private int restorationFailureCount;
+    private int maxRestorationFailureCount = MAX_RESTORATION_FAILURE_COUNT;
 
     Job(Procedure procedure, String operator) {
         this.procedure = procedure;
         this.operator = operator;
         forwardSteps = new ArrayList<>(procedure.steps());
+    }
+
+    /** Returns the job that undoes the trip of {@code breaker}. It reserves no work area. */
+    static Job createReclosing(Switch breaker, String operator) {
+        Step trip = new Step(breaker, Action.OPEN);
+        Job job = new Job(new Procedure(List.of(trip), List.of()), operator);
+        job.maxRestorationFailureCount = MAX_RECLOSING_FAILURE_COUNT;
+        job.completeStep(trip);
+        return job;
     }
 
     Procedure getProcedure() {
@@ -64,7 +77,7 @@ final class Job {
     }
 
     boolean isAbandoned() {
-        return restorationFailureCount >= MAX_RESTORATION_FAILURE_COUNT;
+        return restorationFailureCount >= maxRestorationFailureCount;
     }
 
     boolean isFinished() {

@@ -39,6 +39,10 @@ final class RequestScheduler {
         this.exchangeListener = exchangeListener;
     }
 
+    Session getSession(String user) {
+        return sessions.apply(user);
+    }
+
     String createRequestId() {
         return requestIdPrefix + requestCount++;
     }
@@ -88,6 +92,20 @@ final class RequestScheduler {
         });
     }
 
+    void cancelPermit(String user, String permitId, long scheduledTimeNs, Runnable callback) {
+        sendRequest(
+                Purpose.CANCELLATION,
+                user,
+                new Request.CancelPermit(null, permitId),
+                scheduledTimeNs,
+                unused -> callback.run());
+    }
+
+    /** Passes the result of {@code call} to {@code callback} on this thread. If it fails, so does the workload. */
+    <T> void runAfter(CompletableFuture<T> call, Consumer<T> callback) {
+        call.whenComplete((result, error) -> executeTask(() -> callback.accept(call.join())));
+    }
+
     /** Sends an unmeasured read. {@code callback} receives null if it fails. */
     <T> void sendRead(String user, Function<Session, CompletableFuture<T>> read, Consumer<@Nullable T> callback) {
         read.apply(sessions.apply(user)).whenComplete((reply, error) -> executeTask(() -> callback.accept(reply)));
@@ -130,11 +148,16 @@ final class RequestScheduler {
             case Request.Dispatch dispatch -> session.dispatchPermit(dispatch);
             case Request.CancelPermit cancellation -> session.cancelPermit(cancellation.permitId());
             case Request.NoOperation unused -> session.commitNoOperation();
+            case Request.RequestOverride override ->
+                session.requestOverride(override.decisionId(), override.justification());
+            case Request.ApproveOverride approval -> session.approveOverride(approval.overrideId());
+            case Request.AddTag addition -> session.addTag(addition);
+            case Request.RemoveTag removal -> session.removeTag(removal.tagId());
             default -> throw new IllegalArgumentException("the workload does not send " + request);
         };
     }
 
-    private static int getHttpStatus(@Nullable Throwable error) {
+    static int getHttpStatus(@Nullable Throwable error) {
         return switch (error) {
             case null -> 200;
             case ApiException apiError -> apiError.getStatus();

@@ -80,9 +80,13 @@ final class WorkPlanner {
         return null;
     }
 
-    /** The rank is log-uniform, so the frequency of a station is about inversely proportional to its rank. */
+    /** The rank is log-uniform, so the frequency of an element is about inversely proportional to its rank. */
+    static <T> T drawByRank(List<T> elements, RandomGenerator random) {
+        return elements.get(Math.min((int) Math.pow(elements.size() + 1, random.nextDouble()), elements.size()) - 1);
+    }
+
     private String drawBusyStation() {
-        return stations.get(Math.min((int) Math.pow(stations.size() + 1, random.nextDouble()), stations.size()) - 1);
+        return drawByRank(stations, random);
     }
 
     private Procedure drawSequence(String station) {

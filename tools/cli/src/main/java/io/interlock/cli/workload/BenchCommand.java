@@ -16,12 +16,14 @@ import io.interlock.workload.bench.BenchReport;
 import io.interlock.workload.bench.BenchSettings;
 import io.interlock.workload.bench.Benchmark;
 import io.interlock.workload.bench.ReportFormatter;
+import io.interlock.workload.operator.RestorationSettings;
 import io.interlock.workload.operator.WorkloadSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -79,14 +81,26 @@ public final class BenchCommand implements Subcommand {
     @Option(
             names = "--dispatch-delay",
             paramLabel = "MS",
-            description = "Time from a permit to its dispatch." + DEFAULT)
-    int dispatchDelayMs = WorkloadSettings.STORM.dispatchDelayMs();
+            description =
+                    "Time from a permit to its dispatch. Default: 250. In a restoration it is the median. Default: 8000.")
+    @Nullable
+    Integer dispatchDelayMs;
 
     @Option(names = "--held-permits", paramLabel = "N", description = "Further permits kept outstanding." + DEFAULT)
     int heldPermitCount;
 
     @Option(names = "--scenario", paramLabel = "NAME", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
-    List<Scenario> scenarios = new ArrayList<>();
+    List<BenchScenario> scenarios = new ArrayList<>();
+
+    @Mixin
+    RestorationMixin restoration = new RestorationMixin();
+
+    @Option(
+            names = "--kill-leader-after",
+            paramLabel = "SECONDS",
+            description = "Measured time after which the leader gets SIGKILL. The cluster must run on this host.")
+    @Nullable
+    Integer leaderKillSeconds;
 
     @Option(
             names = "--seed",
@@ -117,27 +131,24 @@ public final class BenchCommand implements Subcommand {
     @Spec
     CommandSpec specification;
 
+    /** The scenarios of the simulator, and the restoration, which the workload runs. */
+    enum BenchScenario {
+        NORMAL,
+        POSITION_CHANGES,
+        BLACKOUT,
+        ISLANDS,
+        DEGRADED,
+        RESTORATION
+    }
+
     @Override
     public Integer call() throws InterruptedException {
-        BenchSettings settings = new BenchSettings(
-                new WorkloadSettings(
-                        operatorCount,
-                        commandRate,
-                        mistakePercent,
-                        dispatchDelayMs,
-                        heldPermitCount,
-                        rampUpSeconds,
-                        seed),
-                new Settings(updateRate, null),
-                scenarios,
-                warmUpSeconds,
-                durationSeconds);
+        BenchSettings settings = createSettings();
         rejectCombination("--model", Stream.of("--stations"));
         rejectCombination(
                 "--cluster",
                 Stream.concat(
-                        Stream.of("--stations", "--model", "--directory"),
-                        CommandSpec.forAnnotatedObject(new LocalClusterMixin()).optionsMap().keySet().stream()));
+                        Stream.of("--stations", "--model", "--directory"), listOptionNames(new LocalClusterMixin())));
         if (clusterFile != null) {
             return measureCluster(Json.read(clusterFile, ClusterFile.class), Map.of(), settings);
         }
@@ -151,6 +162,35 @@ public final class BenchCommand implements Subcommand {
             cluster.getProcesses().forEach((name, process) -> processIds.put(name, process.getPid()));
             return measureCluster(cluster.getClusterFile(), processIds, settings);
         }
+    }
+
+    private BenchSettings createSettings() {
+        boolean isRestoration = scenarios.contains(BenchScenario.RESTORATION);
+        List<String> restorationOptions = findMatchedOptions(listOptionNames(new RestorationMixin()));
+        if (!isRestoration && !restorationOptions.isEmpty()) {
+            throw new InvalidInputException(
+                    "--scenario restoration is required for " + String.join(", ", restorationOptions));
+        }
+        int defaultDelayMs =
+                isRestoration ? RestorationSettings.MEDIAN_DISPATCH_DELAY_MS : WorkloadSettings.STORM.dispatchDelayMs();
+        return new BenchSettings(
+                new WorkloadSettings(
+                        operatorCount,
+                        commandRate,
+                        mistakePercent,
+                        Objects.requireNonNullElse(dispatchDelayMs, defaultDelayMs),
+                        heldPermitCount,
+                        rampUpSeconds,
+                        seed),
+                new Settings(updateRate, null),
+                scenarios.stream()
+                        .filter(scenario -> scenario != BenchScenario.RESTORATION)
+                        .map(scenario -> Scenario.valueOf(scenario.name()))
+                        .toList(),
+                isRestoration ? restoration.createSettings() : null,
+                warmUpSeconds,
+                durationSeconds,
+                leaderKillSeconds);
     }
 
     private int measureCluster(ClusterFile cluster, Map<String, Long> processIds, BenchSettings settings)
@@ -169,12 +209,19 @@ public final class BenchCommand implements Subcommand {
     }
 
     private void rejectCombination(String option, Stream<String> excludedOptions) {
-        var parseResult = specification.commandLine().getParseResult();
-        List<String> conflicts =
-                excludedOptions.filter(parseResult::hasMatchedOption).toList();
-        if (parseResult.hasMatchedOption(option) && !conflicts.isEmpty()) {
+        List<String> conflicts = findMatchedOptions(excludedOptions);
+        if (specification.commandLine().getParseResult().hasMatchedOption(option) && !conflicts.isEmpty()) {
             throw new InvalidInputException(option + " cannot be combined with " + String.join(", ", conflicts));
         }
+    }
+
+    private List<String> findMatchedOptions(Stream<String> options) {
+        return options.filter(specification.commandLine().getParseResult()::hasMatchedOption)
+                .toList();
+    }
+
+    private static Stream<String> listOptionNames(Object mixin) {
+        return CommandSpec.forAnnotatedObject(mixin).optionsMap().keySet().stream();
     }
 
     private void printProgress(String text) {

@@ -1,4 +1,4 @@
-package io.interlock.simulator.physics;
+package io.interlock.physics;
 
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;

@@ -1,4 +1,4 @@
-package io.interlock.simulator.physics;
+package io.interlock.physics;
 
 import static io.interlock.core.model.Position.CLOSED;
 import static io.interlock.core.model.Position.OPEN;

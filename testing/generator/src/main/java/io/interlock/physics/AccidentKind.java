@@ -1,4 +1,4 @@
-package io.interlock.simulator.physics;
+package io.interlock.physics;
 
 /** A physical event that the interlock exists to prevent. */
 public enum AccidentKind {

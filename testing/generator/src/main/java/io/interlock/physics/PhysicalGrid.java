@@ -1,10 +1,12 @@
-package io.interlock.simulator.physics;
+package io.interlock.physics;
 
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SwitchKind;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,10 @@ public final class PhysicalGrid {
 
     public boolean isLive(int node) {
         return isLive[node];
+    }
+
+    public boolean isLive(String nodeId) {
+        return isLive[getNodeIndex(nodeId)];
     }
 
     /** Moves the contact of {@code device}, and passes each node that became live or dead to {@code nodeListener}. */
@@ -111,17 +117,20 @@ public final class PhysicalGrid {
 
     /** Returns the closed breakers that protection opens to clear a fault at {@code faultNode}. */
     public List<Integer> findProtectingBreakers(int faultNode) {
-        IntPredicate isBreaker = label -> label >= 0 && wiring.deviceKinds[label] == SwitchKind.BREAKER;
-        List<Integer> breakers = new ArrayList<>();
-        traversal.forEachReachableNode(faultNode, isBreaker.negate().and(this::isConducting), node -> {
-            for (int edge = wiring.edgeOffsets[node]; edge < wiring.edgeOffsets[node + 1]; edge++) {
-                int label = wiring.edgeLabels[edge];
-                if (isBreaker.test(label) && isClosed[label] && !breakers.contains(label)) {
-                    breakers.add(label);
-                }
-            }
-        });
-        return breakers;
+        return findZoneDevices(faultNode, label -> !isBreaker(label) && isConducting(label)).stream()
+                .filter(device -> isBreaker(device) && isClosed[device])
+                .toList();
+    }
+
+    /**
+     * Returns the switches of the zone that {@code node} reaches with all breakers closed and all other switches open,
+     * or an empty list if that zone has a source or load.
+     */
+    public List<Integer> findIsolationZoneDevices(int node) {
+        IntPredicate isCrossed = label -> label == Wiring.BRANCH || isBreaker(label);
+        return traversal.findNode(node, isCrossed, this::hasSourceOrLoad)
+                ? List.of()
+                : findZoneDevices(node, isCrossed);
     }
 
     /** Returns the nodes of each live network that has a load. */
@@ -137,6 +146,22 @@ public final class PhysicalGrid {
             }
         });
         return islands;
+    }
+
+    private List<Integer> findZoneDevices(int startNode, IntPredicate isCrossed) {
+        Set<Integer> devices = new LinkedHashSet<>();
+        traversal.forEachReachableNode(startNode, isCrossed, node -> {
+            for (int edge = wiring.edgeOffsets[node]; edge < wiring.edgeOffsets[node + 1]; edge++) {
+                if (wiring.edgeLabels[edge] >= 0) {
+                    devices.add(wiring.edgeLabels[edge]);
+                }
+            }
+        });
+        return List.copyOf(devices);
+    }
+
+    private boolean isBreaker(int label) {
+        return label >= 0 && wiring.deviceKinds[label] == SwitchKind.BREAKER;
     }
 
     private boolean hasPathAround(int device, IntPredicate isUsable) {

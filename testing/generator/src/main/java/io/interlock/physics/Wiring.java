@@ -1,4 +1,4 @@
-package io.interlock.simulator.physics;
+package io.interlock.physics;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
