@@ -61,3 +61,26 @@ Wall time of `interlock model import`, JVM start included, on a shared 32-core m
 grid from bz2 took 16.4, 14.0 and 12.8 s and under 1 GB, and 12.5 s pinned to two cores. MiniGrid took 2.3 s, SmallGrid and
 Svedala 3.4 s, and ReliCapGrid 3.8 s. Each of the five then ran under `interlock up`, where one line was isolated and
 restored through the API with no refusal.
+
+## Lossy exports and the overlay
+
+Exports were found that lose the class of an earthing switch and its Ground. The switch then imported as a disconnector with
+nothing behind it, and closing it on a live bay was permitted.
+
+| Option for a switch that may be an earthing switch | Result |
+| --- | --- |
+| Fail the import | The French grid has 1,811 open breakers in spare bays, so nobody could try the product on it |
+| Only forbid closing it | A crew closes it locally, the service sees a closed disconnector, and permits energizing the earth |
+| Always make it an earthing switch | Two disconnectors in series lose their conductor, so a live section can look isolated |
+| Chosen: forbid closing, and make it an earthing switch only where no conductor is lost or the node is named as the earth | 1,820 French switches are unconfirmed, and two class rows answer them all |
+
+A node that was live in the export cannot be the earth, which clears closed dead ends without a question. A Ground with two
+plain disconnectors is either a shared earth or a temporary earth on a conductor. It is taken as shared only if two of the
+switches belong to one bay. A first draft also accepted any three disconnectors, but a line tap looks the same.
+
+Overlay rows address equipment and terminals, never nodes, because IIDM renumbers nodes between exports. Row order decides
+nothing, because spreadsheets sort. "No" is refused as the name of an external network: all sources with that answer would have
+become synchronous.
+
+Nominal voltages above 1,500 are rejected in new models, not when compiling, because a stored model must still open. For those,
+the sensor threshold divides by 1,000, which can only make a sensor read live sooner.

@@ -4,12 +4,15 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.GridModel;
 import io.interlock.modelimport.assembly.ImportWarning;
 import io.interlock.modelimport.assembly.ModelAssembler;
+import io.interlock.modelimport.assembly.QuestionFinder;
 import io.interlock.modelimport.assembly.SourceNetwork;
 import io.interlock.modelimport.cgmes.CgmesReader;
 import io.interlock.modelimport.iidm.IidmReader;
 import io.interlock.modelimport.input.Document;
 import io.interlock.modelimport.input.ExpandedInput;
 import io.interlock.modelimport.input.XmlCursor;
+import io.interlock.modelimport.overlay.Overlay;
+import io.interlock.modelimport.overlay.Question;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,20 +20,20 @@ import java.util.function.Consumer;
 
 /** Converts a CGMES or IIDM export into a validated model. The root element of each file selects its reader. */
 public final class ModelImporter {
-    /** An imported model, and the account of how it was derived. */
-    public record Result(GridModel model, ImportReport report) {}
+    /** An imported model, the account of how it was derived, and what an overlay should still answer. */
+    public record Result(GridModel model, ImportReport report, List<Question> questions) {}
 
     private ModelImporter() {}
 
     /**
      * Imports a file, archive or directory.
      *
-     * @param assumesConnected whether disconnected terminals count as connected instead of unknown
      * @param progress receives one line at the start of each step
      * @throws InvalidInputException if any conducting equipment cannot be mapped, or the input is malformed
      */
-    public static Result importModel(Path input, boolean assumesConnected, Consumer<String> progress) {
-        SourceNetwork network = new SourceNetwork();
+    public static Result importModel(Path input, ImportOptions options, Consumer<String> progress) {
+        Overlay overlay = new Overlay(options.overlayRows());
+        SourceNetwork network = new SourceNetwork(overlay);
         String sourceFormat;
         progress.accept("Opening " + input);
         try (ExpandedInput files = new ExpandedInput()) {
@@ -38,12 +41,14 @@ public final class ModelImporter {
             files.getSkippedNames().forEach(name -> network.addWarning(ImportWarning.FILE_SKIPPED, name));
             sourceFormat = readDocuments(input, files.getDocuments(), network, progress);
         }
-        if (assumesConnected) {
+        if (options.assumesConnected()) {
             network.connectTerminals();
         }
         progress.accept("Mapping " + network.getEquipment().size() + " pieces of equipment");
-        GridModel model = GridModel.compile(ModelAssembler.assembleModel(network));
-        return new Result(model, ImportReport.of(sourceFormat, network));
+        GridModel model = GridModel.compile(ModelAssembler.assembleModel(network, options.isInVolts()));
+        overlay.getUnmatchedRows()
+                .forEach(row -> network.addWarning(ImportWarning.OVERLAY_ROW_UNMATCHED, row.getLabel()));
+        return new Result(model, ImportReport.of(sourceFormat, network), QuestionFinder.findQuestions(network));
     }
 
     /** Returns the name of the source format. */

@@ -64,6 +64,7 @@ class CgmesMappingTest extends ImportTestBase {
         "Cut,DISCONNECTOR"
     })
     void keepsOpenSwitchAndBothOfItsStations(String className, SwitchKind expectedKind) {
+        document.addEquipment("BusbarSection", "busbar", "b1");
         document.addSwitch(className, "X", true, "a2", "b1")
                 .updateObject(className, "X", formatReference("Equipment.EquipmentContainer", "B.level"));
         var result = importDocuments();
@@ -115,6 +116,7 @@ class CgmesMappingTest extends ImportTestBase {
 
     @Test
     void keepsConductorThatHasGroundBetweenTwoSwitches() {
+        document.addEquipment("BusbarSection", "busbar", "a3");
         document.addSwitch("Disconnector", "Q9", true, "a2", "a3").addEquipment("Ground", "earth", "a2");
         var result = importDocuments();
         assertThat(getRoles(result))
@@ -134,6 +136,7 @@ class CgmesMappingTest extends ImportTestBase {
 
     @Test
     void prefersSshPositionAndReportsMissingPosition() {
+        document.addEquipment("BusbarSection", "busbar", "a3");
         document.addEquipment("Disconnector", "Q9", "a2", "a3");
         secondDocument.updateObject("Switch", "Q0", formatValue("Switch.open", true));
         var result = importDocuments();
@@ -177,8 +180,10 @@ class CgmesMappingTest extends ImportTestBase {
         document.addEquipment("ACLineSegment", "L", "a2", "b1")
                 .updateObject("Terminal", "L.t1", formatValue("ACDCTerminal.connected", false))
                 .updateObject("Terminal", "Q0.t2", formatValue("ACDCTerminal.connected", false));
-        var result =
-                ModelImporter.importModel(writeFile("input.xml", encodeText(document.buildXml())), true, line -> {});
+        var result = ModelImporter.importModel(
+                writeFile("input.xml", encodeText(document.buildXml())),
+                new ImportOptions(true, false, List.of()),
+                line -> {});
         assertThat(result.model().getDefinition().switches())
                 .extracting(Switch::id, Switch::normalPosition)
                 .containsExactly(tuple("Q0", Position.OPEN));
@@ -278,7 +283,7 @@ class CgmesMappingTest extends ImportTestBase {
                         formatReference("Measurement.Terminal", "Q0.t2"));
         var result = importDocuments();
         assertThat(getRoles(result))
-                .containsEntry("shunt", Role.LOAD)
+                .containsEntry("shunt", Role.SHUNT)
                 .containsEntry("motor", Role.LOAD)
                 .containsEntry("turbine", Role.SOURCE);
         assertThat(result.model().getDefinition().voltageSensors())

@@ -107,6 +107,7 @@ class CgmesParsingTest extends ImportTestBase {
             List<Branch> expectedLines = new ArrayList<>();
             List<Switch> expectedSwitches = new ArrayList<>(
                     List.of(new Switch("Q0", null, "A", SwitchKind.BREAKER, "a1", "a2", Position.CLOSED, false)));
+            nodes.forEach(node -> builder.addEquipment("BusbarSection", "busbar." + node, node));
             for (int index = 0; index < 10; index++) {
                 Collections.shuffle(nodes, random);
                 String id = "X" + index;

@@ -14,6 +14,7 @@ import io.interlock.core.topology.Coloring;
 import io.interlock.modelimport.assembly.Role;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -38,7 +39,8 @@ class ConformityModelsTest extends ImportTestBase {
     void agreesWithPowsybl(String resourcePattern, int expectedSwitchCount, int expectedIslandCount)
             throws IOException {
         ConformityModels.extractFiles(resourcePattern, directory);
-        ModelImporter.Result result = ModelImporter.importModel(directory, true, line -> {});
+        ModelImporter.Result result =
+                ModelImporter.importModel(directory, new ImportOptions(true, false, List.of()), line -> {});
         Network reference = convertWithPowsybl();
 
         assertThat(result.model().getSwitchCount()).isEqualTo(expectedSwitchCount);

@@ -11,11 +11,10 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.testing.MutationFuzzer;
 import io.interlock.modelimport.assembly.ImportWarning;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Imports tapped-line.xiidm.
@@ -27,12 +26,22 @@ import org.junit.jupiter.api.Test;
  * </pre>
  */
 class IidmImportTest extends ImportTestBase {
-    private final String xml;
+    private final String xml = readTappedLine();
 
-    IidmImportTest() throws IOException {
-        try (InputStream input = IidmImportTest.class.getResourceAsStream("/tapped-line.xiidm")) {
-            xml = new String(input.readAllBytes(), StandardCharsets.UTF_8);
-        }
+    @ParameterizedTest
+    @CsvSource({
+        "CGMES.switchType, Switch, DISCONNECTOR",
+        "CGMES.originalClass, Jumper, DISCONNECTOR",
+        "CGMES.switchType, LoadBreakSwitch, LOAD_BREAK_SWITCH",
+        "CGMES.switchType, GroundDisconnector, EARTHING_SWITCH"
+    })
+    void prefersOriginalClassToSwitchKind(String property, String className, SwitchKind expectedKind) {
+        String device =
+                "<switch id='X' kind='BREAKER' open='false' retained='false' node1='1' node2='99'><property name='%s' value='%s'/></switch>"
+                        .formatted(property, className);
+        var result = importXml(xml.replaceFirst("<switch ", device + "<switch "));
+        assertThat(getSwitch(result, "X").kind()).isEqualTo(expectedKind);
+        assertThat(getSwitch(result, "X").kindUnconfirmed()).isFalse();
     }
 
     @Test

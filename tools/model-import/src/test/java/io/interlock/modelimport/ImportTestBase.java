@@ -7,7 +7,9 @@ import io.interlock.core.model.ModelDefinition.Source;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.modelimport.assembly.ImportWarning;
 import io.interlock.modelimport.assembly.Role;
+import io.interlock.modelimport.overlay.OverlayFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,7 +25,7 @@ abstract class ImportTestBase {
     Path directory;
 
     static ModelImporter.Result importPath(Path input) {
-        return ModelImporter.importModel(input, false, line -> {});
+        return ModelImporter.importModel(input, ImportOptions.DEFAULTS, line -> {});
     }
 
     static byte[] encodeText(String text) {
@@ -66,6 +68,23 @@ abstract class ImportTestBase {
 
     ModelImporter.Result importXml(String xml) {
         return importPath(writeFile("input.xml", encodeText(xml)));
+    }
+
+    ModelImporter.Result importWithOverlay(String xml, String... rows) {
+        Path overlayFile = writeFile(
+                "overlay.csv", encodeText("setting,id,class,value,terminal,new_id\n" + String.join("\n", rows)));
+        return ModelImporter.importModel(
+                writeFile("input.xml", encodeText(xml)),
+                new ImportOptions(false, false, OverlayFiles.readRows(overlayFile)),
+                line -> {});
+    }
+
+    static String readTappedLine() {
+        try (InputStream input = ImportTestBase.class.getResourceAsStream("/tapped-line.xiidm")) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void assertRefused(String name, byte[] content, String... expectedTexts) {

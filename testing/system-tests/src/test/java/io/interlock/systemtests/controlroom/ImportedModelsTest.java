@@ -12,6 +12,7 @@ import io.interlock.client.Session;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.schedule.PlanRequest;
 import io.interlock.modelimport.ConformityModels;
+import io.interlock.modelimport.ImportOptions;
 import io.interlock.modelimport.ModelImporter;
 import io.interlock.protocol.codec.Json;
 import io.interlock.systemtests.harness.ClusterLogReporter;
@@ -54,7 +55,7 @@ class ImportedModelsTest {
             Path exportDirectory = Files.createDirectory(directory.resolve(name));
             ConformityModels.extractFiles(PATTERNS_BY_MODEL.get(name), exportDirectory);
             JsonNode imported = Json.getMapper()
-                    .valueToTree(ModelImporter.importModel(exportDirectory, false, line -> {})
+                    .valueToTree(ModelImporter.importModel(exportDirectory, ImportOptions.DEFAULTS, line -> {})
                             .model()
                             .getDefinition());
             imported.forEachEntry((list, elements) -> elements.forEach(

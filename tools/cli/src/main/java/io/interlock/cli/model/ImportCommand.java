@@ -2,10 +2,13 @@ package io.interlock.cli.model;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.modelreview.ModelReview;
+import io.interlock.modelimport.ImportOptions;
 import io.interlock.modelimport.ImportReport;
 import io.interlock.modelimport.ModelImporter;
+import io.interlock.modelimport.overlay.OverlayFiles;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -51,16 +54,38 @@ final class ImportCommand implements Callable<Integer> {
                     "Count disconnected ends of lines and transformers as connected instead of unknown. Safe only if none is a physical gap.")
     private boolean assumesConnected;
 
+    @Option(names = "--volts", description = "All nominal voltages of the export are in volts.")
+    private boolean isInVolts;
+
+    @Option(
+            names = "--overlay",
+            paramLabel = "FILE",
+            description = "A CSV file with what the export lacks, such as synchro-checks and earthing switches.")
+    private @Nullable Path overlayFile;
+
+    @Option(
+            names = "--questions",
+            paramLabel = "FILE",
+            description =
+                    "Write the open questions here, as a starter overlay. Default: NAME-questions.csv beside the output NAME.json.")
+    private @Nullable Path questionsFile;
+
     @Override
     public Integer call() {
-        List<Path> paths = Stream.of(input, outputFile, reportFile)
+        Path starterFile = questionsFile != null
+                ? questionsFile
+                : Path.of(outputFile.toString().replaceFirst("(\\.json)?$", "-questions.csv"));
+        List<Path> paths = Stream.of(input, outputFile, reportFile, overlayFile, questionsFile)
                 .filter(Objects::nonNull)
                 .map(path -> path.toAbsolutePath().normalize())
                 .toList();
         if (Set.copyOf(paths).size() < paths.size()) {
-            throw new InvalidInputException("INPUT, --output and --report must be different files");
+            throw new InvalidInputException(
+                    "INPUT, --output, --report, --overlay and --questions must be different files");
         }
-        ModelImporter.Result result = ModelImporter.importModel(input, assumesConnected, printer::printProgress);
+        ImportOptions options = new ImportOptions(
+                assumesConnected, isInVolts, overlayFile == null ? List.of() : OverlayFiles.readRows(overlayFile));
+        ModelImporter.Result result = ModelImporter.importModel(input, options, printer::printProgress);
         ModelReview review = ModelReview.reviewModel(result.model());
         if (reportFile != null) {
             Json.write(reportFile, result.report());
@@ -69,6 +94,13 @@ final class ImportCommand implements Callable<Integer> {
         printReport(result.report());
         printer.printFindings(review.findings());
         printer.printSummary("Wrote " + outputFile, review);
+        if (!result.questions().isEmpty() || Files.exists(starterFile)) {
+            printer.printLine("Open questions: " + result.questions().size()
+                    + (OverlayFiles.writeQuestions(starterFile, result.questions())
+                            ? ", in " + starterFile + ". Fill in its value column, and import again with --overlay."
+                            : ". " + starterFile
+                                    + " has your edits and is unchanged; --questions names another file."));
+        }
         return ExitCode.OK;
     }
 

@@ -1,19 +1,16 @@
 package io.interlock.modelimport.assembly;
 
+import io.interlock.modelimport.assembly.EarthDetector.Evidence;
+import io.interlock.modelimport.overlay.Setting;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
-/**
- * Reduces every way of modeling an earth to a one-terminal earthing switch. Exports lose either the switch's class or
- * the earth behind it, so both the class and the connection are evidence.
- */
+/** Reduces every way of modeling an earth to a one-terminal earthing switch, and marks the switches that may be one. */
 final class EarthResolver {
     private final SourceNetwork network;
-    /** Nodes that hold an earth and the switches that lead to it, and nothing else. */
-    private final Set<String> explicitEarthNodes = new HashSet<>();
-    /** Nodes that hold only two-terminal earthing switches. */
-    private final Set<String> impliedEarthNodes = new HashSet<>();
+    private final Set<String> resolvedIds = new HashSet<>();
 
     private EarthResolver(SourceNetwork network) {
         this.network = network;
@@ -21,53 +18,97 @@ final class EarthResolver {
 
     static void resolveEarths(SourceNetwork network) {
         EarthResolver resolver = new EarthResolver(network);
-        network.groupEquipmentByNode().forEach(resolver::classifyNode);
-        network.replaceEquipment(resolver::resolveEquipment);
+        resolver.detachShuntsFromEarth();
+        // The switches that are certain go first, because their other nodes are then known to be conductors.
+        resolver.resolveSwitches(Evidence.DECLARED);
+        resolver.resolveSwitches(Evidence.DEAD_END);
+        resolver.resolveSwitches(Evidence.NONE);
+        resolver.resolveDirectEarths();
     }
 
-    private void classifyNode(String node, List<Equipment> attached) {
-        List<Equipment> others = attached.stream()
-                .filter(item -> item.role() != Role.EARTH && item.role() != Role.CONNECTION)
-                .toList();
-        if (others.isEmpty() || !others.stream().allMatch(EarthResolver::isTwoTerminalSwitch)) {
-            return;
-        }
-        long seriesSwitchCount = others.stream()
-                .filter(item -> item.role() != Role.EARTHING_SWITCH)
-                .count();
-        boolean hasEarth = attached.stream().anyMatch(item -> item.role() == Role.EARTH);
-        // Between two ordinary switches, the node is a conductor with an earth applied to it.
-        if (hasEarth && (seriesSwitchCount == 0 || others.size() == 1)) {
-            explicitEarthNodes.add(node);
-        } else if (seriesSwitchCount == 0) {
-            impliedEarthNodes.add(node);
-        }
+    /** Returns the overlay class of the switches with {@code role} that may be earthing switches. */
+    static String getUnconfirmedClass(Role role) {
+        return "unconfirmed_" + role.name().toLowerCase(Locale.ROOT);
     }
 
-    private Equipment resolveEquipment(Equipment item) {
-        if (item.role() == Role.EARTH && !explicitEarthNodes.containsAll(item.nodes())) {
-            network.addWarning(ImportWarning.DIRECT_EARTH, item.id());
-            return item.withRole(Role.EARTHING_SWITCH);
+    /** The second terminal of a shunt, such as a neutral earthing resistor, normally leads only to the earth. */
+    private void detachShuntsFromEarth() {
+        EquipmentGraph graph = new EquipmentGraph(network);
+        network.replaceEquipment(item -> {
+            if (item.role() != Role.SHUNT || item.nodes().size() < 2) {
+                return item;
+            }
+            List<String> nodes = item.nodes().stream()
+                    .filter(node -> !graph.hasRole(node, Role.EARTH)
+                            && graph.getConductors(node).size() > 1)
+                    .toList();
+            return item.withNodes(nodes.isEmpty() ? item.nodes().subList(0, 1) : nodes);
+        });
+    }
+
+    private void resolveSwitches(Evidence weakestEvidence) {
+        EarthDetector detector = new EarthDetector(network);
+        network.replaceEquipment(item -> {
+            if (!item.isSeriesSwitch() || resolvedIds.contains(item.id())) {
+                return item;
+            }
+            List<Evidence> sides =
+                    item.nodes().stream().map(detector::getEvidence).toList();
+            int earthSide = sides.get(0).compareTo(sides.get(1)) < 0 ? 0 : 1;
+            return sides.get(earthSide).compareTo(weakestEvidence) > 0
+                    ? item
+                    : resolveSwitch(item, earthSide, sides.get(earthSide));
+        });
+    }
+
+    private Equipment resolveSwitch(Equipment item, int earthSide, Evidence evidence) {
+        Equipment earthingSwitch = item.withRole(Role.EARTHING_SWITCH)
+                .withNodes(List.of(item.nodes().get(1 - earthSide)));
+        if (item.role() == Role.EARTHING_SWITCH) {
+            if (evidence.compareTo(Evidence.JUNCTION) >= 0) {
+                network.addError(
+                        item.getLabel(),
+                        "both terminals connect to other equipment, so its earth side is unknown."
+                                + " If other earthing switches share its earth node, set their kind in an overlay");
+            }
+            return earthingSwitch;
         }
-        if (!isTwoTerminalSwitch(item)) {
+        // A row for a whole source class corrects the kind, but does not say that this switch is no earthing switch.
+        if (evidence == Evidence.NONE
+                || network.findRow(Setting.KIND, item, List.of()).isPresent()) {
             return item;
         }
-        for (Set<String> earthNodes : List.of(explicitEarthNodes, impliedEarthNodes)) {
-            for (int earthSide = 1; earthSide >= 0; earthSide--) {
-                if (earthNodes.contains(item.nodes().get(earthSide))) {
-                    return item.withRole(Role.EARTHING_SWITCH)
-                            .withNodes(List.of(item.nodes().get(1 - earthSide)));
-                }
-            }
+        if (evidence == Evidence.EARTH) {
+            return earthingSwitch;
         }
-        if (item.role() == Role.EARTHING_SWITCH) {
-            network.addError(
-                    item.getLabel(), "both terminals connect to other equipment, so its earth side is unknown");
+        if (item.role().isLoadBreaking() && !item.open()) {
+            return item;
         }
-        return item;
+        resolvedIds.add(item.id());
+        String className = getUnconfirmedClass(item.role());
+        // Turning the switches of a junction into earthing switches removes a conductor, so only their own rows can.
+        boolean isConvertible = evidence != Evidence.JUNCTION;
+        Role answeredRole = network.findRow(Setting.KIND, item, List.of(className))
+                .map(row -> Role.valueOf(row.value()))
+                .orElse(null);
+        if (answeredRole != null && (answeredRole != Role.EARTHING_SWITCH || isConvertible)) {
+            return answeredRole == Role.EARTHING_SWITCH ? earthingSwitch : item.withRole(answeredRole);
+        }
+        network.addClass(className, item.id());
+        network.addWarning(ImportWarning.KIND_UNCONFIRMED, item.id());
+        // As an earthing switch it also protects its section when it is closed locally.
+        return isConvertible && !item.role().isLoadBreaking() ? earthingSwitch : item;
     }
 
-    private static boolean isTwoTerminalSwitch(Equipment item) {
-        return item.role().isSwitch() && item.nodes().size() == 2;
+    private void resolveDirectEarths() {
+        EquipmentGraph graph = new EquipmentGraph(network);
+        network.replaceEquipment(item -> {
+            if (item.role() != Role.EARTH
+                    || graph.getConductors(item.nodes().getFirst()).isEmpty()) {
+                return item;
+            }
+            network.addWarning(ImportWarning.DIRECT_EARTH, item.id());
+            return item.withRole(Role.EARTHING_SWITCH);
+        });
     }
 }

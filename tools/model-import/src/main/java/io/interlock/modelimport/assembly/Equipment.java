@@ -26,6 +26,10 @@ public record Equipment(
         return new Equipment(id, name, sourceType, role, newNodes, station, open);
     }
 
+    boolean isSeriesSwitch() {
+        return role.isSwitch() && nodes.size() == 2;
+    }
+
     /** Returns the type, id and name, for messages. */
     public String getLabel() {
         return formatLabel(sourceType, id, name);

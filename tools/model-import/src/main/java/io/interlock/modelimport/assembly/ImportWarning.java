@@ -1,12 +1,21 @@
 package io.interlock.modelimport.assembly;
 
+import java.util.Locale;
+
 /** An assumption of the import that an engineer should confirm. */
 public enum ImportWarning {
     FILE_SKIPPED("Files that are neither CGMES nor IIDM were skipped."),
     CONVERTED_FROM_CGMES(
             "The network was converted from CGMES, which can drop conductors; import the CGMES files instead."),
     BOUNDARY_SOURCE(
-            "Conductors that leave the model end in a source; set externalNetwork on those that are synchronous."),
+            "Conductors that leave the model end in a source; in an overlay, set external_network on those that are synchronous."),
+    KIND_UNCONFIRMED("These switches may be earthing switches, and cannot be closed until an overlay sets their kind."),
+    OVERLAY_ROW_UNMATCHED("These rows match no element to which their setting applies, and had no effect."),
+    VOLTS_CONVERTED("Nominal voltages were converted from volts to kilovolts."),
+    PHASE_VOLTAGE("These sensors measure against earth, so their threshold is divided by the square root of 3."),
+    MEASUREMENT_SKIPPED(
+            "Voltage measurements of an unknown type, of a neutral or without a terminal were skipped; add_sensor in an overlay adds one."),
+    CLOSED_LINK("Closed fictitious switches are plain wire and isolate nothing, unless an overlay keeps them."),
     OPEN_LINK(
             "Open fictitious switches, fuses and jumpers stay switches, and are unknown until their station reports them."),
     FIXED_LINK("Closed fuses, jumpers and cuts became lines; update the model before removing one."),
@@ -14,7 +23,7 @@ public enum ImportWarning {
     TERMINAL_GAP(
             "Disconnected ends of lines and transformers became switches, and are unknown until their station reports them."),
     OUT_OF_SERVICE(
-            "Lines and transformers out of service stay connected where their terminals say so; delete those that do not exist."),
+            "Lines and transformers out of service stay connected where their terminals say so; in an overlay, remove those that do not exist."),
     DIRECT_EARTH(
             "Earths without a switch of their own became earthing switches, and are unknown until their station reports them."),
     BOTH_ENDS_ON_ONE_NODE("Equipment with both ends on one node got an auxiliary node that is joined to the first."),
@@ -24,6 +33,11 @@ public enum ImportWarning {
 
     ImportWarning(String message) {
         this.message = message;
+    }
+
+    /** Returns the class by which an overlay selects the elements that have this warning. */
+    String getClassName() {
+        return name().toLowerCase(Locale.ROOT);
     }
 
     public String getMessage() {

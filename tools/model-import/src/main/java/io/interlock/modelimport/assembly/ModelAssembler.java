@@ -12,12 +12,15 @@ import io.interlock.core.model.ModelDefinition.VoltageSensor;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.modelimport.assembly.SourceNetwork.Location;
+import io.interlock.modelimport.overlay.OverlayRow;
+import io.interlock.modelimport.overlay.Setting;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the assembly steps on a source network and emits its model. */
@@ -32,16 +35,22 @@ public final class ModelAssembler {
     }
 
     /** Afterwards each piece of equipment in {@code network} has its final role and nodes. */
-    public static ModelDefinition assembleModel(SourceNetwork network) {
+    public static ModelDefinition assembleModel(SourceNetwork network, boolean isInVolts) {
         network.throwIfInvalid();
         if (network.getEquipment().stream().noneMatch(item -> item.role().isSwitch())) {
             throw SourceNetwork.createBusBranchError("it has no switch");
         }
+        VoltageUnits.convertToKilovolts(network, isInVolts);
+        OverlayApplier overlay = new OverlayApplier(network);
+        overlay.setSwitchKinds();
         NodeMerger.mergeNodes(network);
         EarthResolver.resolveEarths(network);
         addSourcesAtLineEnds(network);
         NodeLocator.locateNodes(network);
+        overlay.addDevices();
         GapInserter.insertGaps(network);
+        overlay.removeEquipment();
+        QuestionFinder.classifySourceBreakers(network);
         network.throwIfInvalid();
         return new ModelAssembler(network).buildModel();
     }
@@ -98,18 +107,32 @@ public final class ModelAssembler {
             case LINE -> model.addLine(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
             case TRANSFORMER -> model.addTransformer(new Branch(item.id(), item.name(), ensureTwoEnds(item, nodes)));
             case SOURCE -> {
-                // A converter may have a second AC terminal.
-                for (int index = 0; index < nodes.size(); index++) {
-                    String id = index == 0 ? item.id() : item.id() + "#" + (index + 1);
-                    model.addSource(new Source(id, item.name(), nodes.get(index).id(), null));
-                }
+                String externalNetwork = network.findRow(Setting.EXTERNAL_NETWORK, item)
+                        .map(OverlayRow::value)
+                        .orElse(null);
+                emitAtEachNode(
+                        item, nodes, (id, node) -> model.addSource(new Source(id, item.name(), node, externalNetwork)));
             }
-            case LOAD ->
-                model.addLoad(new Load(item.id(), item.name(), nodes.getFirst().id()));
-            case VOLTAGE_SENSOR ->
+            case LOAD, SHUNT -> {
+                boolean isCustomer = network.isEnabled(Setting.CUSTOMER, item, item.role() == Role.LOAD);
+                emitAtEachNode(item, nodes, (id, node) -> model.addLoad(new Load(id, item.name(), node, !isCustomer)));
+            }
+            case VOLTAGE_SENSOR -> {
+                boolean isPhaseToEarth = network.isEnabled(
+                        Setting.PHASE_TO_EARTH, item, network.hasWarning(ImportWarning.PHASE_VOLTAGE, item));
                 model.addSensor(new VoltageSensor(
-                        item.id(), item.name(), nodes.getFirst().id()));
-            case BUSBAR, CONNECTION, EARTH, PART_OF_LINE, DC_LINK, REPLACED_BY_NEIGHBOR -> {}
+                        item.id(), item.name(), nodes.getFirst().id(), isPhaseToEarth));
+            }
+            case BUSBAR, CONNECTION, EARTH, PART_OF_LINE, DC_LINK, REPLACED_BY_NEIGHBOR, REMOVED -> {}
+        }
+    }
+
+    /** A converter or a shunt may have a second terminal. {@code emitter} receives an element id and a node id. */
+    private static void emitAtEachNode(Equipment item, List<Node> nodes, BiConsumer<String, String> emitter) {
+        for (int index = 0; index < nodes.size(); index++) {
+            emitter.accept(
+                    index == 0 ? item.id() : item.id() + "#" + (index + 1),
+                    nodes.get(index).id());
         }
     }
 
@@ -135,7 +158,15 @@ public final class ModelAssembler {
                 Objects.requireNonNullElse(item.station(), nodes.getFirst().station());
         Position position = item.open() ? Position.OPEN : Position.CLOSED;
         model.addSwitch(new Switch(
-                item.id(), item.name(), station, kind, nodes.getFirst().id(), node2, position, false));
+                item.id(),
+                item.name(),
+                station,
+                kind,
+                nodes.getFirst().id(),
+                node2,
+                position,
+                kind == SwitchKind.BREAKER && network.isEnabled(Setting.SYNCHRO_CHECK, item, false),
+                network.hasWarning(ImportWarning.KIND_UNCONFIRMED, item)));
     }
 
     /** The model requires distinct ends, and a station still reports a switch that is permanently bridged. */

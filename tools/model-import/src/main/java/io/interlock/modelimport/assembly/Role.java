@@ -10,6 +10,8 @@ public enum Role {
     TRANSFORMER,
     SOURCE,
     LOAD,
+    /** A load that supplies no customer. */
+    SHUNT,
     VOLTAGE_SENSOR,
     /** A node that carries the equipment's name. */
     BUSBAR,
@@ -22,7 +24,17 @@ public enum Role {
     /** Equipment between converters. Each converter is a source, so a DC link joins nothing. */
     DC_LINK,
     /** An equivalent for a neighboring network that is itself part of the input. */
-    REPLACED_BY_NEIGHBOR;
+    REPLACED_BY_NEIGHBOR,
+    /** Equipment that the overlay removes. */
+    REMOVED;
+
+    boolean isLoadBreaking() {
+        return this == BREAKER || this == LOAD_BREAK_SWITCH;
+    }
+
+    boolean isRemovable() {
+        return isSwitch() || this == LINE || this == TRANSFORMER || this == VOLTAGE_SENSOR;
+    }
 
     public boolean isSwitch() {
         return this == BREAKER || this == LOAD_BREAK_SWITCH || this == DISCONNECTOR || this == EARTHING_SWITCH;

@@ -2,6 +2,9 @@ package io.interlock.modelimport.assembly;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Station;
+import io.interlock.modelimport.overlay.Overlay;
+import io.interlock.modelimport.overlay.OverlayRow;
+import io.interlock.modelimport.overlay.Setting;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -9,9 +12,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The network as a reader found it. The assembly steps rewrite its equipment in place and never remove any. */
@@ -31,7 +36,14 @@ public final class SourceNetwork {
     private final List<Equipment> equipment = new ArrayList<>();
     private final Map<ImportWarning, List<String>> warnings = new TreeMap<>();
     private final List<String> errors = new ArrayList<>();
+    private final Map<String, String> namesByNode = new HashMap<>();
+    private final Map<String, List<String>> classesById = new HashMap<>();
+    private final Overlay overlay;
     private int errorCount;
+
+    public SourceNetwork(Overlay overlay) {
+        this.overlay = overlay;
+    }
 
     /** Creates the refusal of a model without switchgear. {@code evidence} says how it was recognized. */
     public static InvalidInputException createBusBranchError(String evidence) {
@@ -45,6 +57,14 @@ public final class SourceNetwork {
 
     public void setLocation(String node, Location location) {
         locationsByNode.put(node, location);
+    }
+
+    public void setNodeName(String node, String name) {
+        namesByNode.put(node, name);
+    }
+
+    String getNodeName(String node) {
+        return namesByNode.getOrDefault(node, node);
     }
 
     public void addEquipment(Equipment item) {
@@ -67,6 +87,43 @@ public final class SourceNetwork {
 
     public void addWarning(ImportWarning warning, String element) {
         warnings.computeIfAbsent(warning, unused -> new ArrayList<>()).add(element);
+        addClass(warning.getClassName(), element);
+    }
+
+    boolean hasWarning(ImportWarning warning, Equipment item) {
+        return hasClass(warning.getClassName(), item);
+    }
+
+    /** Lets overlay rows for {@code className} select the equipment {@code id}, as its source type and role do. */
+    void addClass(String className, String id) {
+        classesById.computeIfAbsent(id, unused -> new ArrayList<>()).add(className);
+    }
+
+    boolean hasClass(String className, Equipment item) {
+        return classesById.getOrDefault(item.id(), List.of()).contains(className);
+    }
+
+    List<OverlayRow> findRows(Setting setting, Equipment item) {
+        return overlay.matchRows(
+                setting,
+                item.id(),
+                () -> Stream.concat(
+                        Stream.of(item.sourceType(), item.role().name()),
+                        classesById.getOrDefault(item.id(), List.of()).stream()));
+    }
+
+    Optional<OverlayRow> findRow(Setting setting, Equipment item) {
+        return findRows(setting, item).stream().findFirst();
+    }
+
+    /** As {@link #findRow(Setting, Equipment)}, if {@code item} had only {@code classNames}. */
+    Optional<OverlayRow> findRow(Setting setting, Equipment item, List<String> classNames) {
+        return overlay.matchRows(setting, item.id(), classNames::stream).stream()
+                .findFirst();
+    }
+
+    boolean isEnabled(Setting setting, Equipment item, boolean defaultValue) {
+        return findRow(setting, item).map(OverlayRow::isEnabled).orElse(defaultValue);
     }
 
     /** Records an error, so that {@link #throwIfInvalid} can report several together. */

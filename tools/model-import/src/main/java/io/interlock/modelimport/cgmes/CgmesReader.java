@@ -32,8 +32,6 @@ public final class CgmesReader {
     /** Switch classes without a drive, which stations do not normally report. */
     private static final Set<String> LINK_CLASSES = Set.of("Fuse", "Jumper", "Cut");
 
-    private static final Set<String> VOLTAGE_MEASUREMENT_TYPES = Set.of("Voltage", "LineToLineVoltage");
-
     private final CimDataset dataset;
     private final SourceNetwork target;
     private final ContainerResolver containers;
@@ -71,8 +69,10 @@ public final class CgmesReader {
                 target.addStation(new Station(object.getId(), object.findValue(CimProperty.NAME)));
             } else if (object.getClassName().equals("ConnectivityNode")) {
                 target.setLocation(object.getId(), containers.findLocation(object));
+                target.setNodeName(
+                        object.getId(), Objects.requireNonNullElse(object.findValue(CimProperty.NAME), object.getId()));
             } else if (object.getClassName().equals("Analog")) {
-                addMeasurement(object);
+                MeasurementReader.addMeasurement(object, dataset, this::getTerminals, target);
             }
         }
         target.replaceEquipment(item -> item.withNodes(
@@ -159,12 +159,12 @@ public final class CgmesReader {
         }
     }
 
-    /** The earth side of an earthing switch, and a junction of a boundary set, may have a terminal without a node. */
+    /** The earth side of an earthing switch or shunt, and a boundary junction, may have a terminal without a node. */
     private List<String> resolveNodes(CimObject equipment, Role role) {
         List<String> nodes = new ArrayList<>();
         for (CimObject terminal : getTerminals(equipment)) {
             String nodeId = terminal.findValue(CimProperty.TERMINAL_NODE);
-            if (nodeId == null && (role == Role.EARTHING_SWITCH || role == Role.CONNECTION)) {
+            if (nodeId == null && (role == Role.EARTHING_SWITCH || role == Role.SHUNT || role == Role.CONNECTION)) {
                 continue;
             }
             CimObject node = dataset.findTarget(terminal, CimProperty.TERMINAL_NODE);
@@ -216,15 +216,6 @@ public final class CgmesReader {
                     .addAll(nodes);
             collectDisconnectedNodes(segment, object);
             addWithRole(object, Role.PART_OF_LINE, nodes);
-        }
-    }
-
-    private void addMeasurement(CimObject measurement) {
-        String type = measurement.findValue(CimProperty.MEASUREMENT_TYPE);
-        CimObject terminal = dataset.findTarget(measurement, CimProperty.MEASUREMENT_TERMINAL);
-        String node = terminal == null ? null : terminal.findValue(CimProperty.TERMINAL_NODE);
-        if (type != null && node != null && VOLTAGE_MEASUREMENT_TYPES.contains(type)) {
-            addWithRole(measurement, Role.VOLTAGE_SENSOR, List.of(node));
         }
     }
 

@@ -34,6 +34,9 @@ enum CimProperty {
     GENERATING_UNIT("RotatingMachine.GeneratingUnit"),
     ASYNCHRONOUS_MACHINE_TYPE("AsynchronousMachine.asynchronousMachineType"),
     MEASUREMENT_TYPE("Measurement.measurementType"),
+    MEASUREMENT_UNIT("Measurement.unitSymbol"),
+    MEASUREMENT_PHASES("Measurement.phases"),
+    MEASUREMENT_EQUIPMENT("Measurement.PowerSystemResource"),
     MEASUREMENT_TERMINAL("Measurement.Terminal");
 
     private static final Map<String, CimProperty> BY_LOCAL_NAME = Arrays.stream(values())

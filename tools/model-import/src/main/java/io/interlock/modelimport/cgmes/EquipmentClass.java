@@ -6,7 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The default role of a CIM class of conducting equipment, and the number of AC nodes that it may have. */
-record EquipmentClass(Role role, int minNodeCount, int maxNodeCount) {
+public record EquipmentClass(Role role, int minNodeCount, int maxNodeCount) {
     private static final int MAX_NODE_COUNT = 64;
     private static final Map<String, EquipmentClass> BY_NAME = new HashMap<>();
 
@@ -47,13 +47,14 @@ record EquipmentClass(Role role, int minNodeCount, int maxNodeCount) {
                 "AsynchronousMachine");
         // A shunt draws current that a disconnector cannot break, and a capacitor holds a charge.
         registerClasses(
-                Role.LOAD,
+                Role.SHUNT,
                 1,
-                1,
+                2,
                 "LinearShuntCompensator",
                 "NonlinearShuntCompensator",
                 "StaticVarCompensator",
                 "EquivalentShunt",
+                "EarthFaultCompensator",
                 "PetersenCoil",
                 "GroundingImpedance");
         registerClasses(
@@ -71,7 +72,7 @@ record EquipmentClass(Role role, int minNodeCount, int maxNodeCount) {
                 "DCShunt");
     }
 
-    static @Nullable EquipmentClass findClass(String className) {
+    public static @Nullable EquipmentClass findClass(String className) {
         return BY_NAME.get(className);
     }
 

@@ -22,6 +22,7 @@ import io.interlock.modelimport.assembly.ImportWarning;
 import io.interlock.modelimport.assembly.Role;
 import io.interlock.modelimport.assembly.SourceNetwork;
 import io.interlock.modelimport.assembly.SourceNetwork.Location;
+import io.interlock.modelimport.cgmes.EquipmentClass;
 import io.interlock.modelimport.input.Document;
 import io.interlock.modelimport.input.XmlCursor;
 import java.io.BufferedInputStream;
@@ -102,7 +103,8 @@ public final class IidmReader {
             case TWO_WINDINGS_TRANSFORMER, THREE_WINDINGS_TRANSFORMER -> addEquipment(object, Role.TRANSFORMER);
             case GENERATOR, BATTERY, HVDC_CONVERTER_STATION, LINE_COMMUTATED_CONVERTER, VOLTAGE_SOURCE_CONVERTER ->
                 addEquipment(object, Role.SOURCE);
-            case LOAD, SHUNT_COMPENSATOR, STATIC_VAR_COMPENSATOR -> addEquipment(object, Role.LOAD);
+            case LOAD -> addEquipment(object, Role.LOAD);
+            case SHUNT_COMPENSATOR, STATIC_VAR_COMPENSATOR -> addEquipment(object, Role.SHUNT);
             case BOUNDARY_LINE -> addBoundaryLine((BoundaryLine) object);
             case GROUND -> addEquipment(object, Role.EARTH);
             case HVDC_LINE, DC_LINE, DC_SWITCH, DC_GROUND -> addEquipment(object, Role.DC_LINK);
@@ -120,25 +122,28 @@ public final class IidmReader {
         }
     }
 
-    /** A closed fictitious switch is plain wire: as a switch, it would offer an isolation point that does not exist. */
     private void addSwitch(Switch device) {
         Role role = switch (device.getKind()) {
             case BREAKER -> Role.BREAKER;
             case LOAD_BREAK_SWITCH -> Role.LOAD_BREAK_SWITCH;
             case DISCONNECTOR -> Role.DISCONNECTOR;
         };
-        if ("GroundDisconnector".equals(device.getProperty("CGMES.originalClass"))) {
-            role = Role.EARTHING_SWITCH;
-        } else if (device.isFictitious() && device.isOpen()) {
-            target.addWarning(ImportWarning.OPEN_LINK, device.getId());
-        } else if (device.isFictitious()) {
-            role = Role.CONNECTION;
+        String sourceType = device.getKind().name();
+        // Depending on its version, PowSyBl keeps the CIM class of a converted switch in either property.
+        String className = device.getProperty("CGMES.originalClass", device.getProperty("CGMES.switchType", ""));
+        EquipmentClass originalClass = EquipmentClass.findClass(className);
+        if (originalClass != null && originalClass.role().isSwitch()) {
+            role = originalClass.role();
+            sourceType = className;
+        }
+        if (device.isFictitious() && role != Role.EARTHING_SWITCH) {
+            sourceType = "FICTITIOUS_" + sourceType;
+            target.addWarning(device.isOpen() ? ImportWarning.OPEN_LINK : ImportWarning.CLOSED_LINK, device.getId());
         }
         VoltageLevel level = device.getVoltageLevel();
         List<String> nodes = List.of(
                 getNodeId(level, level.getNodeBreakerView().getNode1(device.getId())),
                 getNodeId(level, level.getNodeBreakerView().getNode2(device.getId())));
-        String sourceType = (device.isFictitious() ? "FICTITIOUS_" : "") + device.getKind();
         target.addEquipment(
                 new Equipment(device.getId(), findName(device), sourceType, role, nodes, null, device.isOpen()));
     }

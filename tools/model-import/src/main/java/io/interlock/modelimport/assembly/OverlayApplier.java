@@ -1,0 +1,112 @@
+package io.interlock.modelimport.assembly;
+
+import io.interlock.modelimport.overlay.OverlayRow;
+import io.interlock.modelimport.overlay.Setting;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The assembly steps in which an overlay changes, adds or removes equipment. */
+final class OverlayApplier {
+    private final SourceNetwork network;
+
+    OverlayApplier(SourceNetwork network) {
+        this.network = network;
+    }
+
+    /** A closed fictitious switch is plain wire unless it is kept: it would offer isolation that does not exist. */
+    void setSwitchKinds() {
+        network.replaceEquipment(item -> {
+            if (!item.role().isSwitch()) {
+                return item;
+            }
+            if (network.hasWarning(ImportWarning.CLOSED_LINK, item) && !network.isEnabled(Setting.KEEP, item, false)) {
+                return item.withRole(Role.CONNECTION);
+            }
+            return network.findRow(Setting.KIND, item)
+                    .filter(row -> !row.id().isEmpty() || item.role() != Role.EARTHING_SWITCH)
+                    .map(row -> setKind(item, row))
+                    .orElse(item);
+        });
+    }
+
+    void addDevices() {
+        addDevices(Setting.ADD_EARTHING_SWITCH, Role.EARTHING_SWITCH, "earth");
+        addDevices(Setting.ADD_SENSOR, Role.VOLTAGE_SENSOR, "voltage");
+    }
+
+    void removeEquipment() {
+        network.replaceEquipment(item -> {
+            if (!item.role().isRemovable() || !network.isEnabled(Setting.REMOVE, item, false)) {
+                return item;
+            }
+            if (item.isSeriesSwitch() && !item.open()) {
+                network.addError(
+                        item.getLabel(),
+                        "the overlay removes it, but it is closed in this export, so a live section would look isolated");
+            }
+            return item.withRole(Role.REMOVED).withNodes(List.of());
+        });
+    }
+
+    private Equipment setKind(Equipment item, OverlayRow row) {
+        Role role = Role.valueOf(row.value());
+        if (role != Role.EARTHING_SWITCH && item.nodes().size() < 2) {
+            network.addError(row.getLabel(), "the switch has one terminal, so it cannot be a " + role);
+        }
+        return item.withRole(role);
+    }
+
+    private void addDevices(Setting setting, Role role, String suffix) {
+        EquipmentGraph graph = new EquipmentGraph(network);
+        Set<String> equippedNodes = new HashSet<>();
+        network.getEquipment().stream()
+                .filter(item -> item.role() == role)
+                .forEach(item -> equippedNodes.addAll(item.nodes()));
+        for (Equipment item : List.copyOf(network.getEquipment())) {
+            for (OverlayRow row : network.findRows(setting, item)) {
+                for (int index : selectTerminals(item, row)) {
+                    String node = item.nodes().get(index);
+                    // A row for a class leaves out taps, and nodes that have such a device.
+                    boolean isInSwitchyard = graph.getConductors(node).stream().anyMatch(Equipment::isSeriesSwitch);
+                    if (!row.id().isEmpty() || (isInSwitchyard && equippedNodes.add(node))) {
+                        String label = "#" + suffix + (index + 1);
+                        boolean derivesId = row.newId().isEmpty();
+                        network.addEquipment(new Equipment(
+                                derivesId ? item.id() + label : row.newId(),
+                                derivesId && item.name() != null ? item.name() + label : null,
+                                "overlay",
+                                role,
+                                List.of(node),
+                                null,
+                                true));
+                    }
+                }
+            }
+        }
+    }
+
+    private int[] selectTerminals(Equipment item, OverlayRow row) {
+        if (!row.isEnabled()) {
+            return new int[0];
+        }
+        List<String> stations = item.nodes().stream()
+                .map(node -> Objects.toString(network.getLocation(node).station(), ""))
+                .toList();
+        int[] indexes = IntStream.range(0, stations.size())
+                .filter(index -> List.of("", String.valueOf(index + 1), (index + 1) + ".0", stations.get(index))
+                        .contains(row.terminal()))
+                .toArray();
+        if (indexes.length == 0 && !row.id().isEmpty()) {
+            network.addWarning(
+                    ImportWarning.OVERLAY_ROW_UNMATCHED, row.getLabel() + ": its terminals are at " + stations);
+        } else if (!row.newId().isEmpty() && (indexes.length > 1 || row.id().isEmpty())) {
+            network.addError(
+                    row.getLabel(),
+                    "new_id needs one terminal of one element; those of '" + item.id() + "' are at " + stations);
+        }
+        return indexes;
+    }
+}

@@ -1,0 +1,77 @@
+package io.interlock.modelimport.overlay;
+
+import io.interlock.core.model.SwitchKind;
+import io.interlock.protocol.codec.CsvRows;
+import io.interlock.protocol.codec.CsvTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One answered row of an overlay. Exactly one of {@code id} and {@code className} is not empty.
+ *
+ * @param value a {@link SwitchKind} name, the name of an external network, or "true" or "false"
+ * @param terminal for an added device, the number or station of the element's terminal; empty for all terminals
+ * @param newId the id of an added device; empty for a derived one
+ */
+public record OverlayRow(
+        long lineNumber, Setting setting, String id, String className, String value, String terminal, String newId) {
+    static OverlayRow parseRow(CsvTable.Row row) {
+        Setting setting = parseConstant(row, "setting", Setting.values());
+        String id = CsvRows.unescapeCell(row.get("id"));
+        if (id.isEmpty() == row.get("class").isEmpty()) {
+            throw row.createError("fill in either \"id\" or \"class\"");
+        }
+        for (String column : List.of("terminal", "new_id")) {
+            if (setting != Setting.ADD_EARTHING_SWITCH
+                    && setting != Setting.ADD_SENSOR
+                    && !row.get(column).isEmpty()) {
+                throw row.createError("column \"" + column + "\" must be empty for " + setting.getName());
+            }
+        }
+        String value = switch (setting) {
+            case KIND -> parseConstant(row, "value", SwitchKind.values()).name();
+            case EXTERNAL_NETWORK -> parseNetworkName(row);
+            default -> String.valueOf(row.getBoolean("value"));
+        };
+        return new OverlayRow(
+                row.lineNumber(),
+                setting,
+                id,
+                row.get("class"),
+                value,
+                CsvRows.unescapeCell(row.get("terminal")),
+                CsvRows.unescapeCell(row.get("new_id")));
+    }
+
+    public boolean isEnabled() {
+        return Boolean.parseBoolean(value);
+    }
+
+    /** Returns the line number and subject, for messages. */
+    public String getLabel() {
+        return "overlay line %d (%s of %s)"
+                .formatted(lineNumber, setting.getName(), id.isEmpty() ? "class " + className : "'" + id + "'");
+    }
+
+    /** Sources that all said "no" would otherwise share a network, and count as synchronous. */
+    private static String parseNetworkName(CsvTable.Row row) {
+        String name = row.get("value");
+        if (CsvTable.normalizeName(name).matches("|no?|none|na|false|0|unknown|tbd|y|yes|true|x")) {
+            throw row.createError("value is \"" + name + "\", expected the name of a network; leave it empty for none");
+        }
+        return name;
+    }
+
+    private static <T extends Enum<T>> T parseConstant(CsvTable.Row row, String column, T[] constants) {
+        String name = CsvTable.normalizeName(row.get(column));
+        return Arrays.stream(constants)
+                .filter(constant -> CsvTable.normalizeName(constant.name()).equals(name))
+                .findFirst()
+                .orElseThrow(() -> row.createError("%s is \"%s\", expected one of %s"
+                        .formatted(
+                                column,
+                                row.get(column),
+                                Arrays.toString(constants).toLowerCase(Locale.ROOT))));
+    }
+}

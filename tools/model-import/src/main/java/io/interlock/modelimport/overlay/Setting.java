@@ -1,0 +1,25 @@
+package io.interlock.modelimport.overlay;
+
+import java.util.Locale;
+
+/** What a row of an overlay sets. */
+public enum Setting {
+    /** The kind of a switch. */
+    KIND,
+    /** Whether a closed fictitious switch is a real device. */
+    KEEP,
+    /** Whether an element does not exist, or a switch is permanently open. */
+    REMOVE,
+    SYNCHRO_CHECK,
+    EXTERNAL_NETWORK,
+    /** Whether a load or shunt supplies customers. */
+    CUSTOMER,
+    PHASE_TO_EARTH,
+    ADD_EARTHING_SWITCH,
+    ADD_SENSOR;
+
+    /** Returns the name in the file. */
+    public String getName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,186 @@
+package io.interlock.modelimport;
+
+import static io.interlock.modelimport.CimDocumentBuilder.formatReference;
+import static io.interlock.modelimport.CimDocumentBuilder.formatValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
+
+import io.interlock.core.model.ModelDefinition.Load;
+import io.interlock.core.model.ModelDefinition.Node;
+import io.interlock.core.model.ModelDefinition.Switch;
+import io.interlock.core.model.ModelDefinition.VoltageSensor;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.modelimport.assembly.ImportWarning;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Exports that lost or distorted a fact on which a rule depends. The nodes x, y and grounded are unused.
+ *
+ * <pre>
+ * G - bus -/Q1- n1 -[Q0]- n2 -/Q9- n3 - D
+ *      +---/Q2- m1 - E
+ * </pre>
+ */
+class LossyExportTest extends ImportTestBase {
+    private final CimDocumentBuilder document = new CimDocumentBuilder(CimDocumentBuilder.CGMES_3_0)
+            .addObject("BaseVoltage", "kv", formatValue("BaseVoltage.nominalVoltage", 132))
+            .addStation("A", "bus", "n1", "n2", "n3", "m1", "x", "y", "grounded")
+            .addEquipment("BusbarSection", "BB", "bus")
+            .addEquipment("EnergySource", "G", "bus")
+            .addSwitch("Disconnector", "Q1", false, "bus", "n1")
+            .addSwitch("Breaker", "Q0", false, "n1", "n2")
+            .addSwitch("Disconnector", "Q9", false, "n2", "n3")
+            .addEquipment("EnergyConsumer", "D", "n3")
+            .addSwitch("Disconnector", "Q2", true, "bus", "m1")
+            .addEquipment("EnergyConsumer", "E", "m1");
+
+    @ParameterizedTest
+    @CsvSource({
+        "Disconnector, true, n3, EARTHING_SWITCH, true",
+        "Switch, true, n3, EARTHING_SWITCH, true",
+        "Breaker, true, n3, BREAKER, true",
+        "Disconnector, false, m1, EARTHING_SWITCH, true",
+        "Disconnector, false, n3, DISCONNECTOR, false",
+        "Breaker, false, m1, BREAKER, false"
+    })
+    void marksDeadEndUnlessItWasLive(
+            String className, boolean isOpen, String node, SwitchKind kind, boolean isUnconfirmed) {
+        Switch device = getSwitch(
+                importXml(document.addSwitch(className, "X", isOpen, "x", node).buildXml()), "X");
+        assertThat(tuple(device.kind(), device.kindUnconfirmed())).isEqualTo(tuple(kind, isUnconfirmed));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Disconnector, grounded, false, n3, EARTHING_SWITCH, true",
+        "GroundDisconnector, grounded, false, m1, EARTHING_SWITCH, true",
+        "Disconnector, grounded, true, m1, EARTHING_SWITCH, false",
+        "Disconnector, x, true, n3, EARTHING_SWITCH, false",
+        "GroundDisconnector, x, true, n3, EARTHING_SWITCH, false",
+        "Disconnector, x, true, m1, DISCONNECTOR, true",
+        "Disconnector, x, false, n3, DISCONNECTOR, true"
+    })
+    void neverImportsSwitchOnSharedEarthAsPlainDisconnector(
+            String otherClass,
+            String earthNode,
+            boolean hasGround,
+            String node,
+            SwitchKind kind,
+            boolean isUnconfirmed) {
+        document.addSwitch(otherClass, "Q51", true, earthNode, "n2")
+                .addSwitch("Disconnector", "Q8", true, node, earthNode);
+        if (hasGround) {
+            document.addEquipment("Ground", "earth", earthNode);
+        }
+        Switch device = getSwitch(importXml(document.buildXml()), "Q8");
+        assertThat(tuple(device.kind(), device.kindUnconfirmed(), device.node1()))
+                .isEqualTo(tuple(kind, isUnconfirmed, node));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            kind,X,,Earthing switch                        | EARTHING_SWITCH | false
+            kind,X,,disconnector                           | DISCONNECTOR    | false
+            kind,,unconfirmed_disconnector,DISCONNECTOR    | DISCONNECTOR    | false
+            kind,,unconfirmed_disconnector,EARTHING_SWITCH | EARTHING_SWITCH | false
+            kind,,Switch,DISCONNECTOR                      | EARTHING_SWITCH | true
+            kind,X,,                                       | EARTHING_SWITCH | true
+            """)
+    void confirmsKindOnlyByARowAboutTheQuestion(String row, SwitchKind kind, boolean isUnconfirmed) {
+        Switch device = getSwitch(
+                importWithOverlay(
+                        document.addSwitch("Switch", "X", true, "n3", "x").buildXml(), row),
+                "X");
+        assertThat(tuple(device.kind(), device.kindUnconfirmed())).isEqualTo(tuple(kind, isUnconfirmed));
+    }
+
+    @Test
+    void convertsJunctionWhoseSwitchesAreAllDeclared() {
+        document.addSwitch("GroundDisconnector", "Q51", true, "x", "n2")
+                .addSwitch("Disconnector", "Q8", true, "n3", "x");
+        assertXmlRefused(document.buildXml(), "'Q51'", "overlay");
+        var result = importWithOverlay(document.buildXml(), "kind,Q8,,EARTHING_SWITCH");
+        assertThat(List.of(getSwitch(result, "Q51"), getSwitch(result, "Q8")))
+                .extracting(Switch::node1, Switch::node2, Switch::kindUnconfirmed)
+                .containsExactly(tuple("n2", null, false), tuple("n3", null, false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GroundingImpedance", "PetersenCoil", "LinearShuntCompensator"})
+    void importsShuntWithEarthTerminal(String className) {
+        document.addSwitch("Disconnector", "QN", false, "n2", "x")
+                .addEquipment(className, "R", "y", "x")
+                .addEquipment("Ground", "earth", "y");
+        var definition = importXml(document.buildXml()).model().getDefinition();
+        assertThat(definition.loads()).hasSize(3).contains(new Load("R", null, "x", true), new Load("D", null, "n3"));
+        assertThat(definition.switches()).extracting(Switch::kind).doesNotContain(SwitchKind.EARTHING_SWITCH);
+        assertThat(importWithOverlay(document.buildXml(), "customer,,shunt,yes", "customer,D,,no")
+                        .model()
+                        .getDefinition()
+                        .loads())
+                .contains(new Load("R", null, "x"), new Load("D", null, "n3", true));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PhaseVoltage, ABC, 76.2", "Voltage, AN, 76.2", "voltage, AB, 132", "LineToLineVoltage, ABC, 132"})
+    void comparesSensorWithItsOwnNominalVoltage(String type, String phases, double expectedKv) {
+        addMeasurement(
+                "VT",
+                type,
+                formatReference("Measurement.Terminal", "Q9.t2")
+                        + formatReference("Measurement.phases", "PhaseCode." + phases));
+        var model = importXml(document.buildXml()).model();
+        assertThat(model.getSensorNominalKv(model.getPoints().requireIndex("VT")))
+                .isCloseTo(expectedKv, within(0.05));
+    }
+
+    @Test
+    void accountsForEveryVoltageMeasurement() {
+        addMeasurement("onBusbar", "Voltage", formatReference("Measurement.PowerSystemResource", "BB"));
+        addMeasurement("onBreaker", "Voltage", formatReference("Measurement.PowerSystemResource", "Q0"));
+        addMeasurement("setpoint", "VoltageSetpoint", formatReference("Measurement.Terminal", "Q9.t2"));
+        addMeasurement("power", "ThreePhaseActivePower", formatReference("Measurement.Terminal", "Q9.t2"));
+        var result = importXml(document.buildXml());
+        assertThat(result.model().getDefinition().voltageSensors())
+                .containsExactly(new VoltageSensor("onBusbar", null, "bus"));
+        assertThat(getWarnedIds(result, ImportWarning.MEASUREMENT_SKIPPED))
+                .containsExactlyInAnyOrder("onBreaker", "setpoint");
+    }
+
+    @Test
+    void convertsVoltsUnlessTheUnitIsAmbiguous() {
+        assertThat(importXml(document.buildXml().replace(">132<", ">132000<"))
+                        .model()
+                        .getDefinition()
+                        .nodes())
+                .extracting(Node::nominalKv)
+                .containsOnly(132.0);
+
+        String xml = document.addObject("BaseVoltage", "low", formatValue("BaseVoltage.nominalVoltage", 400))
+                .addObject(
+                        "VoltageLevel",
+                        "LV",
+                        formatReference("VoltageLevel.Substation", "A"),
+                        formatReference("VoltageLevel.BaseVoltage", "low"))
+                .addObject(
+                        "ConnectivityNode", "lv", formatReference("ConnectivityNode.ConnectivityNodeContainer", "LV"))
+                .addEquipment("PowerTransformer", "T", "n3", "lv")
+                .buildXml()
+                .replace(">132<", ">132000<");
+        assertXmlRefused(xml, "132000", "400", "--volts");
+        var result = ModelImporter.importModel(
+                writeFile("input.xml", encodeText(xml)), new ImportOptions(false, true, List.of()), line -> {});
+        assertThat(result.model().getDefinition().nodes())
+                .extracting(Node::nominalKv)
+                .containsOnly(132.0, 0.4);
+    }
+
+    private void addMeasurement(String id, String type, String properties) {
+        document.addObject("Analog", id, formatValue("Measurement.measurementType", type), properties);
+    }
+}
