@@ -4,6 +4,7 @@ import io.interlock.archive.store.KeyValueStore;
 import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.KeyValueStore.Row;
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Alarm;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.DecisionPage;
 import io.interlock.core.api.Permit;
@@ -105,6 +106,7 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
             case Permit permit -> permit.id();
             case RuleOverride override -> override.id();
             case Tag tag -> tag.id();
+            case Alarm alarm -> alarm.id();
             case AdminChange change -> change.id();
             default -> null;
         };

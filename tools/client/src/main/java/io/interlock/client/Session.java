@@ -48,6 +48,10 @@ public final class Session {
         this.caller = caller;
     }
 
+    public FieldSupervision getSupervision() {
+        return new FieldSupervision(caller);
+    }
+
     public Administration getAdministration() {
         return new Administration(caller);
     }

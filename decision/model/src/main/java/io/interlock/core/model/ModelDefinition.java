@@ -2,6 +2,7 @@ package io.interlock.core.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.format.SinceLevel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,9 @@ public record ModelDefinition(
             @Nullable String node2,
             Position normalPosition,
             boolean synchroCheck,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean kindUnconfirmed) {
+
+            @SinceLevel(2) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean kindUnconfirmed) {
         public Switch(
                 String id,
                 @Nullable String name,
@@ -85,7 +88,9 @@ public record ModelDefinition(
             String id,
             @Nullable String name,
             String node,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shunt) {
+
+            @SinceLevel(2) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean shunt) {
         public Load(String id, @Nullable String name, String node) {
             this(id, name, node, false);
         }
@@ -100,7 +105,9 @@ public record ModelDefinition(
             String id,
             @Nullable String name,
             String node,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean phaseToEarth) {
+
+            @SinceLevel(2) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean phaseToEarth) {
         public VoltageSensor(String id, @Nullable String name, String node) {
             this(id, name, node, false);
         }

@@ -1,6 +1,7 @@
 package io.interlock.core.api;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.Action;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Request.AddTag.class, name = "addTag"),
     @JsonSubTypes.Type(value = Request.JoinTag.class, name = "joinTag"),
     @JsonSubTypes.Type(value = Request.RemoveTag.class, name = "removeTag"),
+    @JsonSubTypes.Type(value = Request.AcknowledgeAlarm.class, name = "acknowledgeAlarm"),
+    @JsonSubTypes.Type(value = Request.AcknowledgeAlarms.class, name = "acknowledgeAlarms"),
+    @JsonSubTypes.Type(value = Request.ClearAlarm.class, name = "clearAlarm"),
     @JsonSubTypes.Type(value = Request.ProposeChange.class, name = "proposeChange"),
     @JsonSubTypes.Type(value = Request.ProposeModel.class, name = "proposeModel"),
     @JsonSubTypes.Type(value = Request.ApproveChange.class, name = "approveChange"),
@@ -76,6 +80,35 @@ public sealed interface Request {
 
     /** Removes the user from the owners of a tag, and the tag with its last owner. Yields the {@link Tag}. */
     record RemoveTag(@Nullable String requestId, String tagId) implements Request {}
+
+    /** Acknowledges an alarm, unless it has an occurrence after {@code networkVersion}. Yields the {@link Alarm}. */
+    @SinceLevel(2)
+    record AcknowledgeAlarm(
+            @Nullable String requestId,
+            String alarmId,
+            @Nullable Long networkVersion) implements Request {}
+
+    /**
+     * Acknowledges the matching alarms in the user's area that have no occurrence after {@code networkVersion}. Yields an
+     * {@link AlarmList}.
+     */
+    @SinceLevel(2)
+    record AcknowledgeAlarms(
+            @Nullable String requestId,
+            @Nullable AlarmCode code,
+            @Nullable String station,
+            @Nullable Long networkVersion)
+            implements Request {
+        public static final int MAX_ALARM_COUNT = 1_000;
+    }
+
+    /** Signs the clearing of an alarm. The second distinct user's request clears it. Yields the {@link Alarm}. */
+    @SinceLevel(2)
+    record ClearAlarm(
+            @Nullable String requestId,
+            String alarmId,
+            String justification,
+            @Nullable Long networkVersion) implements Request {}
 
     /** Proposes any two-administrator change except a model. Yields an {@link AdminChange}. */
     record ProposeChange(@Nullable String requestId, AdminAction action, String justification) implements Request {}

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
     @JsonSubTypes.Type(value = Decision.class, name = "decision"),
     @JsonSubTypes.Type(value = Permit.class, name = "permit"),
     @JsonSubTypes.Type(value = RuleOverride.class, name = "override"),
+    @JsonSubTypes.Type(value = Alarm.class, name = "alarm"),
+    @JsonSubTypes.Type(value = AlarmList.class, name = "alarmList"),
     @JsonSubTypes.Type(value = Tag.class, name = "tag"),
     @JsonSubTypes.Type(value = AdminChange.class, name = "adminChange"),
     @JsonSubTypes.Type(value = Token.class, name = "token"),
@@ -14,4 +16,13 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
     @JsonSubTypes.Type(value = Acknowledgement.class, name = "acknowledgement")
 })
 public sealed interface Resource
-        permits Decision, Permit, RuleOverride, Tag, AdminChange, Token, StationLink, Acknowledgement {}
+        permits Decision,
+                Permit,
+                RuleOverride,
+                Alarm,
+                AlarmList,
+                Tag,
+                AdminChange,
+                Token,
+                StationLink,
+                Acknowledgement {}

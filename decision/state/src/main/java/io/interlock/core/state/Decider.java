@@ -118,6 +118,13 @@ public final class Decider {
         return answer.receipt();
     }
 
+    /** Emits {@code content}, which no user requested, unless the format level lacks its type. */
+    public void decideReport(EntryContent content) {
+        if (FormatConverter.hasType(content.getClass(), state.getFormatLevel())) {
+            emitEntry(content);
+        }
+    }
+
     /** Emits the part of {@code batch} that is new and valid, if any. */
     public TelemetryResult decideTelemetry(TelemetryBatch batch) {
         unconfirmedGateways.remove(batch.gateway());

@@ -4,6 +4,7 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.User;
 import io.interlock.core.state.table.NetworkTables;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The inputs of one decision, and the checks that all kinds of request share. No timer is due at {@code logTimeMs}. */
@@ -42,6 +43,24 @@ record DecisionContext(InterlockState state, ArchiveLookup archive, long logTime
     boolean hasAuthority(String userName, String station) {
         User user = state.findUser(userName);
         return user != null && user.hasAuthority(station);
+    }
+
+    /**
+     * Returns the {@code attestations} whose users still have authority in {@code station}, and that of {@code user}.
+     *
+     * @param subject names what is signed, for the error if {@code user} signs twice
+     */
+    List<Permit.Attestation> addAttestation(
+            List<Permit.Attestation> attestations, User user, String station, String justification, String subject) {
+        validateText("justification", justification, MAX_TEXT_LENGTH);
+        List<Permit.Attestation> valid = new ArrayList<>(attestations);
+        valid.removeIf(attestation -> !hasAuthority(attestation.user(), station));
+        if (valid.stream().anyMatch(attestation -> attestation.user().equals(user.name()))) {
+            throw RejectedException.createForbidden(
+                    "User '" + user.name() + "' has already signed " + subject + "; a second user must sign it");
+        }
+        valid.add(new Permit.Attestation(user.name(), justification));
+        return List.copyOf(valid);
     }
 
     /** Returns the id of the resource that this decision's entry creates. */

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmList;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Permit;
@@ -18,6 +20,7 @@ import io.interlock.core.api.Tokens;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.Transaction;
 import io.interlock.core.telemetry.FieldCommand;
@@ -32,6 +35,7 @@ final class EntryApplier {
     private List<FieldCommand> fieldCommands = List.of();
     private @Nullable EncodedModel proposedModel;
     private boolean modelChanged;
+    private int alarmCount;
 
     EntryApplier(InterlockState state, Transaction transaction) {
         this.state = state;
@@ -52,7 +56,11 @@ final class EntryApplier {
                 state.getTables().applyRestore(transaction);
             }
             case EntryContent.Telemetry telemetry -> state.getTables().applyTelemetry(telemetry, transaction);
+            case EntryContent.AlarmChanges alarms -> alarms.changes().forEach(transaction::changeAlarm);
             case EntryContent.Answer answer -> applyAnswer(answer);
+        }
+        if (state.formatLevel >= Supervision.FORMAT_LEVEL) {
+            state.supervision.finishTransaction(state.getTables(), modelChanged, this::createAlarmId, transaction);
         }
         Receipt receipt = content instanceof EntryContent.Answer answer ? answer.receipt() : null;
         return new Effects(true, receipt, transaction.getEvents(), fieldCommands, proposedModel, modelChanged);
@@ -101,6 +109,9 @@ final class EntryApplier {
             case Permit permit -> state.getTables().permits().applyPermit(permit, transaction);
             case RuleOverride override -> applyOverride(override);
             case Tag tag -> state.getTables().tags().applyTag(tag, transaction);
+            case Alarm alarm -> state.supervision.alarms().applyAlarm(alarm, transaction);
+            case AlarmList list ->
+                list.alarms().forEach(alarm -> state.supervision.alarms().applyAlarm(alarm, transaction));
             case AdminChange change -> applyChange(change, request);
             case Token token ->
                 applyToken(token, request instanceof Request.IssueOwnToken issue ? issue.tokenHash() : null);
@@ -187,6 +198,10 @@ final class EntryApplier {
                 modelChanged = true;
             }
         }
+    }
+
+    private String createAlarmId() {
+        return IdType.ALARM.formatId(state.incarnation, transaction.getVersion()) + "-" + alarmCount++;
     }
 
     private String formatTokenId() {

@@ -6,6 +6,7 @@ enum IdType {
     PERMIT("p"),
     OVERRIDE("o"),
     TAG("t"),
+    ALARM("a"),
     CHANGE("c"),
     TOKEN("k");
 

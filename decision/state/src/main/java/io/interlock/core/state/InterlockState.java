@@ -3,8 +3,11 @@ package io.interlock.core.state;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.StationLink;
@@ -20,6 +23,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.TimedTable;
@@ -41,6 +45,7 @@ public final class InterlockState {
     TimedTable<RuleOverride> overrides = new TimedTable<>(RuleOverride::id, RuleOverride::expiresAtLogTimeMs);
     TimedTable<Proposal> proposals = new TimedTable<>(
             proposal -> proposal.change().id(), proposal -> proposal.change().expiresAtLogTimeMs());
+    Supervision supervision = Supervision.createEmpty();
     UserDirectory users = UserDirectory.EMPTY;
     RuleModes ruleModes = RuleModes.DEFAULTS;
     long incarnation;
@@ -74,6 +79,9 @@ public final class InterlockState {
             state.tables =
                     NetworkTables.fromSnapshot(network, models.getCompiledModel(network.model()), state.logTimeMs);
         }
+        if (snapshot.supervision() != null) {
+            state.supervision = Supervision.fromSnapshot(snapshot.supervision());
+        }
         return state;
     }
 
@@ -89,7 +97,8 @@ public final class InterlockState {
                 overrides.getValues(),
                 proposals.getValues(),
                 tables == null ? null : tables.createSnapshot(),
-                formatLevel == FormatLevel.OLDEST ? null : formatLevel);
+                formatLevel == FormatLevel.OLDEST ? null : formatLevel,
+                formatLevel < Supervision.FORMAT_LEVEL ? null : supervision.createSnapshot());
         return FormatConverter.convertToLevel(snapshot, formatLevel);
     }
 
@@ -102,6 +111,7 @@ public final class InterlockState {
         copy.formatLevel = formatLevel;
         copy.ruleModes = ruleModes;
         copy.users = users;
+        copy.supervision = supervision.copy();
         copy.overrides = overrides.copy();
         copy.proposals = proposals.copy();
         copy.tables = tables == null ? null : tables.copy();
@@ -234,6 +244,24 @@ public final class InterlockState {
 
     public List<Tag> getTags() {
         return getTables().tags().getTags();
+    }
+
+    /** Returns the active alarms, ordered by code and station. */
+    public List<Alarm> getAlarms() {
+        return supervision.alarms().getAlarms();
+    }
+
+    public @Nullable Alarm findAlarm(AlarmCode code, String station) {
+        return supervision.alarms().findAlarm(code, station);
+    }
+
+    /** Returns the index of {@code stationId}, or throws {@link RejectedException}. */
+    public int requireStation(String stationId) {
+        int station = getModel().getStations().findIndex(stationId);
+        if (station == IdIndex.ABSENT) {
+            throw RejectedException.createNotFound("station", stationId);
+        }
+        return station;
     }
 
     public List<AdminChange> getProposedChanges() {

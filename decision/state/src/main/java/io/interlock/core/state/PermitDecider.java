@@ -12,7 +12,6 @@ import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.TrackedPermit;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Decides the cancellation of an issued permit and the two-user release of a command in doubt. */
@@ -49,19 +48,16 @@ final class PermitDecider {
         }
         requireState(permit, PermitState.IN_DOUBT, "released");
         requireSettledDevice(permit);
-        List<Permit.Attestation> attestations = new ArrayList<>(permit.attestations());
-        attestations.removeIf(attestation -> !context.hasAuthority(attestation.user(), permit.station()));
-        if (attestations.stream().anyMatch(attestation -> attestation.user().equals(user.name()))) {
-            throw RejectedException.createForbidden("User '" + user.name()
-                    + "' has already signed the release of permit " + permit.id() + "; a second user must sign it");
-        }
-        attestations.add(new Permit.Attestation(user.name(), request.justification()));
+        List<Permit.Attestation> attestations = context.addAttestation(
+                permit.attestations(),
+                user,
+                permit.station(),
+                request.justification(),
+                "the release of permit " + permit.id());
         return attestations.size() == 1
-                ? permit.withState(PermitState.IN_DOUBT, permit.detail(), List.copyOf(attestations))
+                ? permit.withState(PermitState.IN_DOUBT, permit.detail(), attestations)
                 : permit.withState(
-                        PermitState.RELEASED,
-                        "Two users attested that the drive is disabled.",
-                        List.copyOf(attestations));
+                        PermitState.RELEASED, "Two users attested that the drive is disabled.", attestations);
     }
 
     private void requireSettledDevice(Permit permit) {

@@ -56,6 +56,11 @@ final class RequestRouter {
             case Request.AddTag request -> toAnswer.apply(new TagDecider(context).addTag(user, request));
             case Request.JoinTag request -> toAnswer.apply(new TagDecider(context).joinTag(user, request));
             case Request.RemoveTag request -> toAnswer.apply(new TagDecider(context).removeTag(user, request));
+            case Request.AcknowledgeAlarm request ->
+                toAnswer.apply(new AlarmDecider(context).acknowledgeAlarm(user, request));
+            case Request.AcknowledgeAlarms request ->
+                toAnswer.apply(new AlarmDecider(context).acknowledgeAlarms(user, request));
+            case Request.ClearAlarm request -> toAnswer.apply(new AlarmDecider(context).clearAlarm(user, request));
             case Request.ProposeChange request ->
                 toAnswer.apply(new AdminDecider(context, user).proposeChange(request));
             case Request.ProposeModel request -> toAnswer.apply(new AdminDecider(context, user).proposeModel(request));

@@ -4,6 +4,7 @@ import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.User;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,4 +26,5 @@ public record StateSnapshot(
         List<RuleOverride> overrides,
         List<Proposal> proposals,
         NetworkTables.@Nullable Snapshot network,
-        @SinceLevel(2) @Nullable Integer formatLevel) {}
+        @SinceLevel(2) @Nullable Integer formatLevel,
+        @SinceLevel(2) Supervision.@Nullable Snapshot supervision) {}

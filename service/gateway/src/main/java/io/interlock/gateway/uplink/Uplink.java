@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stream.ClusterView;
+import io.interlock.gateway.stream.GatewayAlarms;
 import io.interlock.gateway.stream.LogClock;
 import io.interlock.gateway.stream.StreamQueue;
+import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.GatewayToReplica.CatalogRequest;
 import io.interlock.protocol.gateway.GatewayToReplica.KeepAlive;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
@@ -51,6 +53,7 @@ public final class Uplink {
     private final EventLoop loop;
     private final GatewayMetrics metrics;
     private final ActiveStreams streams;
+    private final GatewayAlarms alarms = new GatewayAlarms();
     private final BatchWindow window = new BatchWindow();
     private final List<ReplicaConnection> replicas = new ArrayList<>();
     private final List<Cancellable> tasks = new ArrayList<>();
@@ -110,6 +113,10 @@ public final class Uplink {
         return cluster;
     }
 
+    public GatewayAlarms getAlarms() {
+        return alarms;
+    }
+
     void onMessage(ReplicaConnection replica, ReplicaToGateway message) {
         if (message instanceof LeaderHeartbeat heartbeat && (leader == null || leader.isSupersededBy(heartbeat))) {
             LOGGER.info("Replica {} is the leader of term {}", replica.getId(), heartbeat.term());
@@ -130,6 +137,7 @@ public final class Uplink {
                 lastProgressNs = loop.getMonotonicTimeNs();
             }
             case SnapshotRequest request -> request.stations().forEach(streams::requestSnapshot);
+            case ReplicaToGateway.ActiveAlarms active -> alarms.applyActiveAlarms(active);
             case DeliverCommand delivery -> streams.deliverCommand(delivery.command());
         }
     }
@@ -185,6 +193,7 @@ public final class Uplink {
     private void resendUncommitted(Leader target, Set<String> changedStations) {
         List<List<StationReport>> uncommitted = window.drainForResend(
                 station -> cluster.stations().containsKey(station) && !changedStations.contains(station));
+        alarms.requestReport();
         streams.resendLinksAndWatermarks();
         sendBatch(target, List.of(), true, streams.drainChangedLinks());
         uncommitted.forEach(reports -> sendBatch(target, reports, false, List.of()));
@@ -202,6 +211,10 @@ public final class Uplink {
 
     private void flushStreams(Leader target) {
         lastFlushNs = loop.getMonotonicTimeNs();
+        GatewayToReplica.AlarmReport alarmReport = alarms.pollReport();
+        if (alarmReport != null) {
+            target.connection.sendMessage(alarmReport);
+        }
         boolean hasMore = true;
         while (hasMore && !window.isFull()) {
             List<StationReport> reports = streams.drainReports(cluster, target.clock, MAX_BATCH_ITEMS);

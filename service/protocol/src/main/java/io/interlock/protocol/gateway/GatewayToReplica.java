@@ -2,14 +2,18 @@ package io.interlock.protocol.gateway;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.telemetry.StationReport;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message from a gateway to the leader. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = GatewayToReplica.KeepAlive.class, name = "keepAlive"),
     @JsonSubTypes.Type(value = GatewayToReplica.CatalogRequest.class, name = "catalogRequest"),
+    @JsonSubTypes.Type(value = GatewayToReplica.AlarmReport.class, name = "alarmReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
 })
 public sealed interface GatewayToReplica {
@@ -18,6 +22,18 @@ public sealed interface GatewayToReplica {
 
     /** Requests the current {@link ReplicaToGateway.Catalog}, after a heartbeat named the unknown {@code catalogId}. */
     record CatalogRequest(String catalogId) implements GatewayToReplica {}
+
+    /** Every alarm condition that the gateway sees now. It is sent after each change, and to each new leader. */
+    @SinceLevel(2)
+    record AlarmReport(long reportId, List<AlarmCondition> conditions) implements GatewayToReplica {}
+
+    /** A cause for an alarm. With an {@code alarmId}, it was raised before and must not raise a cleared alarm again. */
+    record AlarmCondition(
+            AlarmCode code,
+            String station,
+            List<String> points,
+            String message,
+            @Nullable String alarmId) {}
 
     /**
      * Telemetry, to be applied in order: {@code reports}, then {@code links}. A gateway has a bounded number of

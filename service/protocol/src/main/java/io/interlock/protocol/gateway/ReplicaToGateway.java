@@ -2,6 +2,8 @@ package io.interlock.protocol.gateway;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.api.Alarm;
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.telemetry.FieldCommand;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.List;
     @JsonSubTypes.Type(value = ReplicaToGateway.Catalog.class, name = "catalog"),
     @JsonSubTypes.Type(value = ReplicaToGateway.BatchCommitted.class, name = "batchCommitted"),
     @JsonSubTypes.Type(value = ReplicaToGateway.SnapshotRequest.class, name = "snapshotRequest"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.ActiveAlarms.class, name = "activeAlarms"),
     @JsonSubTypes.Type(value = ReplicaToGateway.DeliverCommand.class, name = "deliverCommand")
 })
 public sealed interface ReplicaToGateway {
@@ -49,6 +52,10 @@ public sealed interface ReplicaToGateway {
      * command's epoch executes it, and only once.
      */
     record DeliverCommand(FieldCommand command) implements ReplicaToGateway {}
+
+    /** The committed alarms that this gateway raised. It answers an {@link GatewayToReplica.AlarmReport}, and follows a clearing. */
+    @SinceLevel(2)
+    record ActiveAlarms(long reportId, List<Alarm> alarms) implements ReplicaToGateway {}
 
     /** The points that a station may report. They are sorted, because a gateway restarts a stream whose entry differs. */
     record StationPoints(String station, List<String> switches, List<SensorThreshold> sensors) {

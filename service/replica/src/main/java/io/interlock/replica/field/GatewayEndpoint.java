@@ -3,8 +3,11 @@ package io.interlock.replica.field;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.interlock.core.api.Alarm;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.AlarmChange;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
@@ -105,6 +108,13 @@ public final class GatewayEndpoint implements CommitListener {
             sessionByGateway.values().forEach(this::sendHeartbeat);
         }
         sendCommands(effects.fieldCommands(), sessionByGateway.values());
+        if (effects.receipt() != null
+                && effects.receipt().reply() instanceof Alarm alarm
+                && alarm.state() == Alarm.State.CLEARED) {
+            sessionByGateway.values().stream()
+                    .filter(session -> GatewayAlarmReports.isRaisedBy(alarm, session.getGatewayId()))
+                    .forEach(this::sendActiveAlarms);
+        }
     }
 
     /** Encodes the catalog during the replay, because restarted gateways can report nothing before they have it. */
@@ -140,6 +150,8 @@ public final class GatewayEndpoint implements CommitListener {
             session.sendMessage(new ReplicaToGateway.KeepAliveReply());
         } else if (leadership != null && message instanceof GatewayToReplica.CatalogRequest) {
             sendCatalog(leadership.catalog(), session);
+        } else if (leadership != null && message instanceof GatewayToReplica.AlarmReport report) {
+            handleAlarmReport(leadership.sequencer(), session, report);
         } else if (leadership != null && message instanceof ReportBatch batch) {
             handleBatch(leadership, session, batch, frameBytes);
         }
@@ -179,6 +191,24 @@ public final class GatewayEndpoint implements CommitListener {
         if (!result.problems().isEmpty()) {
             reportProblems(session, result.problems());
         }
+    }
+
+    private void handleAlarmReport(Sequencer sequencer, GatewaySession session, GatewayToReplica.AlarmReport report) {
+        List<AlarmChange> changes = GatewayAlarmReports.computeChanges(
+                sequencer.getSpeculativeState(), session.getGatewayId(), report.conditions());
+        if (!changes.isEmpty()) {
+            sequencer.submitReport(new EntryContent.AlarmChanges(changes));
+        }
+        sequencer.runAfterCommit(() -> {
+            session.setAlarmReportId(report.reportId());
+            sendActiveAlarms(session);
+        });
+    }
+
+    private void sendActiveAlarms(GatewaySession session) {
+        session.sendMessage(new ReplicaToGateway.ActiveAlarms(
+                session.getAlarmReportId(),
+                GatewayAlarmReports.listAlarms(context.committed().getState(), session.getGatewayId())));
     }
 
     private static List<String> listStations(ReportBatch batch, boolean isUp) {

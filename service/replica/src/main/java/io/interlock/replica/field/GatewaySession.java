@@ -40,6 +40,7 @@ final class GatewaySession implements ConnectionHandler {
     private boolean isReading = true;
     private boolean isCatalogPending;
     private int silentIntervalCount;
+    private long alarmReportId;
 
     GatewaySession(GatewayEndpoint endpoint, EventLoop loop) {
         this.endpoint = endpoint;
@@ -83,6 +84,15 @@ final class GatewaySession implements ConnectionHandler {
             LOGGER.info("Gateway {} disconnected: {}", gatewayId, reason);
             endpoint.removeSession(this);
         }
+    }
+
+    /** Returns the id of the last committed alarm report. */
+    long getAlarmReportId() {
+        return alarmReportId;
+    }
+
+    void setAlarmReportId(long reportId) {
+        alarmReportId = reportId;
     }
 
     String getGatewayId() {

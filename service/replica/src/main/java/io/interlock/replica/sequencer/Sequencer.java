@@ -12,6 +12,8 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.state.Decider;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.AlarmChange;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
 import io.interlock.replica.ServiceException;
@@ -127,6 +129,27 @@ public final class Sequencer {
         }
         pipeline.runAfterCommit(onCommit);
         return result;
+    }
+
+    /** Logs {@code content} at once if the format level has its type. */
+    public void submitReport(EntryContent content) {
+        schedulePass();
+        Decider decider = speculative.advanceTime();
+        try {
+            decider.decideReport(content);
+        } catch (RuntimeException e) {
+            speculative.recoverFromError(e);
+            throw e;
+        }
+    }
+
+    public void submitAlarmChange(AlarmChange change) {
+        submitReport(new EntryContent.AlarmChanges(List.of(change)));
+    }
+
+    /** Runs {@code action} once everything in the speculative state is committed, and never if the term ends first. */
+    public void runAfterCommit(Runnable action) {
+        pipeline.runAfterCommit(action);
     }
 
     /** Logs the upgrade to the newest format level, which every member must support. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = EntryContent.Bootstrap.class, name = "bootstrap"),
     @JsonSubTypes.Type(value = EntryContent.Restore.class, name = "restore"),
     @JsonSubTypes.Type(value = EntryContent.Telemetry.class, name = "telemetry"),
+    @JsonSubTypes.Type(value = EntryContent.AlarmChanges.class, name = "alarmChanges"),
     @JsonSubTypes.Type(value = EntryContent.Answer.class, name = "answer")
 })
 public sealed interface EntryContent {
@@ -60,6 +61,10 @@ public sealed interface EntryContent {
     /** The part of a gateway's batch that is new and valid. */
     record Telemetry(String gateway, List<StationReport> reports, List<String> linksUp, List<String> linksDown)
             implements EntryContent {}
+
+    /** Alarms that the leader or a gateway raises or withdraws. */
+    @SinceLevel(2)
+    record AlarmChanges(List<AlarmChange> changes) implements EntryContent {}
 
     /**
      * An answered request.

@@ -1,7 +1,9 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Resource;
+import io.interlock.core.state.log.AlarmChange;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +14,7 @@ public final class Transaction {
     private final long wallTimeMs;
     private final int formatLevel;
     private final List<Event> events = new ArrayList<>();
+    private final List<AlarmChange> alarmChanges = new ArrayList<>();
 
     public Transaction(long version, long logTimeMs, long wallTimeMs, int formatLevel) {
         this.version = version;
@@ -22,6 +25,10 @@ public final class Transaction {
 
     public long getVersion() {
         return version;
+    }
+
+    public long getWallTimeMs() {
+        return wallTimeMs;
     }
 
     public long getLogTimeMs() {
@@ -39,5 +46,18 @@ public final class Transaction {
 
     public List<Event> getEvents() {
         return events;
+    }
+
+    /** Raises an alarm at the end of the entry, if the format level has alarms. */
+    public void raiseAlarm(AlarmCode code, String station, List<String> points, List<String> elements, String message) {
+        changeAlarm(AlarmChange.createRaise(code, station, points, elements, message));
+    }
+
+    public void changeAlarm(AlarmChange change) {
+        alarmChanges.add(change);
+    }
+
+    public List<AlarmChange> getAlarmChanges() {
+        return alarmChanges;
     }
 }

@@ -1,6 +1,7 @@
 package io.interlock.server.http.events;
 
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Alarm;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Resource;
@@ -22,6 +23,7 @@ enum EventType {
     OVERRIDE,
     TAG,
     CHANGE,
+    ALARM,
     COLORS,
     LINK,
     OVERVIEW,
@@ -45,6 +47,7 @@ enum EventType {
             case Permit permit -> PERMIT;
             case RuleOverride override -> OVERRIDE;
             case Tag tag -> TAG;
+            case Alarm alarm -> ALARM;
             case AdminChange change -> CHANGE;
             default -> null;
         };

@@ -31,6 +31,7 @@ public final class RouteTable {
         routes.addAll(CommandRoutes.createPermitRoutes(context));
         routes.addAll(CommandRoutes.createOverrideRoutes(context));
         routes.addAll(CommandRoutes.createTagRoutes(context));
+        routes.addAll(AlarmRoutes.createRoutes(context));
         routes.addAll(new DecisionRoutes(context).createRoutes());
         routes.addAll(new GridRoutes(context).createRoutes(eventHub));
         routes.addAll(AdministrationRoutes.createChangeRoutes(context));

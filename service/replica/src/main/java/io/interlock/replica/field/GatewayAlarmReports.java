@@ -1,0 +1,63 @@
+package io.interlock.replica.field;
+
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.AlarmChange;
+import io.interlock.protocol.gateway.GatewayToReplica.AlarmCondition;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Keeps the replicated alarms equal to the conditions that gateways report. An alarm's elements name its gateways. */
+final class GatewayAlarmReports {
+    private static final Set<AlarmCode> GATEWAY_CODES = Set.of(AlarmCode.REPLY_CONTRADICTS_EVENT);
+
+    private GatewayAlarmReports() {}
+
+    /** Returns the active alarms that {@code gateway} raised. */
+    static List<Alarm> listAlarms(InterlockState state, String gateway) {
+        return state.getAlarms().stream()
+                .filter(alarm -> isRaisedBy(alarm, gateway))
+                .toList();
+    }
+
+    static boolean isRaisedBy(Alarm alarm, String gateway) {
+        return GATEWAY_CODES.contains(alarm.code()) && alarm.elements().contains(gateway);
+    }
+
+    /** Returns the changes that make {@code state} agree with all {@code conditions} of {@code gateway}. */
+    static List<AlarmChange> computeChanges(InterlockState state, String gateway, List<AlarmCondition> conditions) {
+        List<String> elements = List.of(gateway);
+        List<AlarmChange> changes = new ArrayList<>();
+        Set<Alarm> unreported = new LinkedHashSet<>(listAlarms(state, gateway));
+        for (AlarmCondition condition : conditions) {
+            AlarmCode code = condition.code();
+            String station = condition.station();
+            Alarm alarm = state.findAlarm(code, station);
+            boolean isCleared =
+                    condition.alarmId() != null && (alarm == null || !alarm.id().equals(condition.alarmId()));
+            if (isCleared
+                    || !GATEWAY_CODES.contains(code)
+                    || state.getModel().getStations().findIndex(station) == IdIndex.ABSENT) {
+                continue;
+            }
+            if (alarm == null || !unreported.remove(alarm) || !alarm.points().containsAll(condition.points())) {
+                changes.add(AlarmChange.createRaise(code, station, condition.points(), elements, condition.message()));
+            }
+            if (alarm != null
+                    && alarm.elements().equals(elements)
+                    && !condition.points().containsAll(alarm.points())) {
+                List<String> ended = alarm.points().stream()
+                        .filter(point -> !condition.points().contains(point))
+                        .toList();
+                changes.add(AlarmChange.createWithdrawal(code, station, ended, List.of()));
+            }
+        }
+        unreported.forEach(
+                alarm -> changes.add(AlarmChange.createWithdrawal(alarm.code(), alarm.station(), List.of(), elements)));
+        return changes;
+    }
+}
