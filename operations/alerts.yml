@@ -1,4 +1,5 @@
-# Prometheus alert rules. They expect the replicas of one cluster to be scraped as the job "interlock".
+# Prometheus alert rules. They expect the replicas of one cluster to be scraped as the job "interlock",
+# and its gateways as "interlock-gateway".
 groups:
   - name: interlock
     rules:
@@ -22,7 +23,7 @@ groups:
       - alert: InterlockInternalErrors
         expr: >-
           increase(interlock_sequencer_errors_total[10m]) > 0
-          or increase(interlock_http_request_duration_seconds_count{status="500"}[10m]) > 0
+          or increase(interlock_http_internal_errors_total[10m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} had an unexpected exception. See its log."
@@ -45,6 +46,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The readings of {{ $value }} stations are unknown."
+      - alert: InterlockStationsFlapping
+        expr: changes(interlock_station_losses_total[15m]) >= 5 and interlock_replica_leader == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Stations turn unknown repeatedly, which voids permits. See "interlock stations".
+      - alert: InterlockGatewayDown
+        expr: >-
+          up{job="interlock-gateway"} == 0
+          or (max_over_time(interlock_gateway_leader_connected[1d]) unless interlock_gateway_leader_connected == 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or has no leader. Its stations depend on their other gateway."
       - alert: InterlockCommandInDoubt
         expr: max(interlock_permits_in_doubt) > 0
         for: 1m

@@ -35,7 +35,7 @@ public interface ReplicaService {
     CompletableFuture<Optional<User>> authenticateToken(String token);
 
     /** Returns the enabled user called {@code name}. For a known user, the future is already complete. */
-    CompletableFuture<Optional<User>> findUser(String name);
+    CompletableFuture<Optional<User>> findUserIgnoringCase(String name);
 
     /** Has the leader decide {@code submission}, and returns the reply once it is committed. */
     CompletableFuture<Resource> submitRequest(Submission submission);

@@ -1,5 +1,6 @@
 package io.interlock.workload;
 
+import io.interlock.client.ClientSettings;
 import io.interlock.client.ClientVertx;
 import io.interlock.client.ClusterFile;
 import io.vertx.core.Context;
@@ -10,7 +11,6 @@ import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
@@ -23,9 +23,7 @@ public final class ClusterHttpClient implements AutoCloseable {
 
     public ClusterHttpClient(ClusterFile cluster) {
         HttpClientOptions options = new HttpClientOptions();
-        if (cluster.caCertificate() != null) {
-            options.setTrustOptions(new PemTrustOptions().addCertPath(cluster.caCertificate()));
-        }
+        ClientSettings.of(cluster).applyTrust(options);
         // The requests on a broken connection fail too. Without a handler, Vert.x would also log the error.
         httpClient = vertx.httpClientBuilder()
                 .with(options)

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The content of {@code cluster.json}, which {@code interlock up} writes for clients.
  *
  * @param caCertificate path of the PEM certificate to trust, if the URLs are HTTPS
+ * @param caCertificatePem the content of that file, for clients on other machines
  * @param stationCertificates the TLS files of each external station that uses TLS
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -21,6 +22,7 @@ public record ClusterFile(
         String simulatorToken,
         Map<String, User> users,
         @Nullable String caCertificate,
+        @Nullable String caCertificatePem,
         List<String> shadowStations,
         Map<String, StationCertificate> stationCertificates) {
     public static final String FILE_NAME = "cluster.json";

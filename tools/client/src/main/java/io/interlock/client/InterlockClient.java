@@ -1,19 +1,15 @@
 package io.interlock.client;
 
-import io.interlock.protocol.codec.FileAccess;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +27,6 @@ public final class InterlockClient implements AutoCloseable {
     /** Below a replica's stream limit, because calls that queue for a stream time out before they are sent. */
     private static final int MAX_PENDING_CALLS = 4_000;
 
-    private static final int MAX_CERTIFICATE_BYTES = 1 << 20;
     private static final int CONNECTION_WINDOW_BYTES = 16 << 20;
     private static final long PROBE_INTERVAL_MS = 500;
 
@@ -129,11 +124,6 @@ public final class InterlockClient implements AutoCloseable {
             // BoringSSL, as on the cluster links.
             options.setSslEngineOptions(new OpenSSLEngineOptions());
         }
-        Path caCertificate = settings.caCertificate();
-        if (caCertificate != null) {
-            byte[] pem = FileAccess.readBytes(caCertificate, MAX_CERTIFICATE_BYTES);
-            options.setTrustOptions(new PemTrustOptions().addCertValue(Buffer.buffer(pem)));
-        }
-        return options;
+        return settings.applyTrust(options);
     }
 }

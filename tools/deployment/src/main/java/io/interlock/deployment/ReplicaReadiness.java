@@ -28,8 +28,7 @@ final class ReplicaReadiness {
                 .map(ClusterFile.Replica::url)
                 .toList();
         try (InterlockClient client = InterlockClient.connect(
-                ClientSettings.of(urls, ClientSettings.of(clusterFile).caCertificate())
-                        .withTimeoutMs(1_000))) {
+                ClientSettings.of(clusterFile).withUrls(urls).withTimeoutMs(1_000))) {
             Session session = client.openSession(clusterFile.getToken("supervisor1"));
             waitUntilResolved(
                     replicaId,

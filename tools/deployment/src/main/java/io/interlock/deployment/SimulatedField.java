@@ -4,9 +4,11 @@ import io.interlock.client.ClusterFile;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.Deployment.Host;
+import io.interlock.protocol.codec.FileAccess;
 import io.interlock.protocol.codec.Json;
 import io.interlock.simulator.SimulatorConfiguration;
 import io.interlock.simulator.SimulatorConfiguration.HostedStation;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -120,6 +122,10 @@ public final class SimulatedField {
     public ClusterFile createClusterFile(ToLongFunction<String> pidLookup) {
         Map<String, ClusterFile.User> users = new LinkedHashMap<>();
         tokens.users().forEach((name, token) -> users.put(name, new ClusterFile.User(token)));
+        Path caCertificate = directory
+                .getAuthorityDirectory()
+                .resolve(CertificateIssuer.CERTIFICATE_FILE_NAME)
+                .toAbsolutePath();
         return new ClusterFile(
                 deployment.replicas().stream()
                         .map(host -> new ClusterFile.Replica(
@@ -132,12 +138,9 @@ public final class SimulatedField {
                 (simulator.isLoopback() ? "http://" : "https://") + simulator.getHttpAddress(),
                 tokens.simulator(),
                 users,
+                deployment.https() ? caCertificate.toString() : null,
                 deployment.https()
-                        ? directory
-                                .getAuthorityDirectory()
-                                .resolve(CertificateIssuer.CERTIFICATE_FILE_NAME)
-                                .toAbsolutePath()
-                                .toString()
+                        ? new String(FileAccess.readBytes(caCertificate, Json.MAX_FILE_BYTES), StandardCharsets.UTF_8)
                         : null,
                 wiring.getShadowStations(),
                 wiring.getStationCertificates());

@@ -18,7 +18,6 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -53,31 +52,30 @@ public final class RocksDbStore implements KeyValueStore {
     /** Corruption that is found while running is recorded in this file, so that the next start replaces the store. */
     private static final String CORRUPTION_MARKER = "CORRUPT";
 
-    static {
-        loadNativeLibrary();
+    /** Native objects that all stores share, which can be created only after the library is loaded. */
+    private static final class Shared {
+        private static final BlockBasedTableConfig TABLE_CONFIGURATION = new BlockBasedTableConfig()
+                .setBlockCache(new LRUCache(CACHE_BYTES, 3))
+                .setBlockSize(16 << 10)
+                .setFilterPolicy(new BloomFilter(10))
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true);
+
+        private static final SstPartitionerFactory KEY_SPACE_PARTITIONER = new SstPartitionerFixedPrefixFactory(1);
     }
-
-    private static final BlockBasedTableConfig TABLE_CONFIGURATION = new BlockBasedTableConfig()
-            .setBlockCache(new LRUCache(CACHE_BYTES, 3))
-            .setBlockSize(16 << 10)
-            .setFilterPolicy(new BloomFilter(10))
-            .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setPartitionFilters(true)
-            .setCacheIndexAndFilterBlocks(true);
-
-    private static final SstPartitionerFactory KEY_SPACE_PARTITIONER = new SstPartitionerFixedPrefixFactory(1);
 
     private final Path directory;
     private final boolean isReadOnly;
     private final Options options = new Options()
             .setCreateIfMissing(true)
-            .setTableFormatConfig(TABLE_CONFIGURATION)
+            .setTableFormatConfig(Shared.TABLE_CONFIGURATION)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)
             .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
             .setTargetFileSizeBase(BASE_LEVEL_BYTES / 2)
             // Files hold one key space each, so that those with ascending keys move down without being rewritten.
-            .setSstPartitionerFactory(KEY_SPACE_PARTITIONER)
+            .setSstPartitionerFactory(Shared.KEY_SPACE_PARTITIONER)
             // Each new request looks up its absent requestId.
             .setMemtablePrefixBloomSizeRatio(0.03)
             .setMemtableWholeKeyFiltering(true)
@@ -108,29 +106,14 @@ public final class RocksDbStore implements KeyValueStore {
         if (Files.exists(directory.resolve(CORRUPTION_MARKER))) {
             throw new CorruptStoreException("an earlier run found corrupt data; see the file " + CORRUPTION_MARKER);
         }
+        RocksDbLibrary.loadLibrary(directory);
         return new RocksDbStore(directory, false);
     }
 
     /** Opens the content as of this call. Another process may keep writing to {@code directory}. */
     public static RocksDbStore openReadOnly(Path directory) {
+        RocksDbLibrary.loadLibrary(directory);
         return new RocksDbStore(directory, true);
-    }
-
-    /** RocksDB deletes its unpacked library only on a normal exit, so each crash would leave a copy behind. */
-    private static void loadNativeLibrary() {
-        try {
-            Path temporaryDirectory = Files.createTempDirectory("interlock-rocksdb");
-            NativeLibraryLoader.getInstance().loadLibrary(temporaryDirectory.toString());
-            RocksDB.loadLibrary();
-            try (var files = Files.newDirectoryStream(temporaryDirectory)) {
-                for (Path file : files) {
-                    Files.delete(file);
-                }
-            }
-            Files.delete(temporaryDirectory);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot unpack the RocksDB library: " + e.getMessage(), e);
-        }
     }
 
     @Override

@@ -65,8 +65,11 @@ final class LocalReplicaService implements ReplicaService {
     }
 
     @Override
-    public CompletableFuture<Optional<User>> findUser(String name) {
-        return findEnabledUser(users -> Optional.ofNullable(users.findUser(name)));
+    public CompletableFuture<Optional<User>> findUserIgnoringCase(String name) {
+        return findEnabledUser(users -> Optional.ofNullable(users.findUser(name))
+                .or(() -> users.getUsers().stream()
+                        .filter(user -> user.name().equalsIgnoreCase(name))
+                        .findFirst()));
     }
 
     @Override

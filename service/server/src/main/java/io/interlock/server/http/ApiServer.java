@@ -65,7 +65,7 @@ public final class ApiServer implements AutoCloseable {
         try {
             RequestDispatcher dispatcher = new RequestDispatcher(
                     RouteTable.createRoutes(service, server.workers, server.eventHub, registry, settings.peerUrls()),
-                    new Authenticator(service, settings.oidc(), server.workers)::authenticateToken,
+                    new Authenticator(service, settings.oidc(), server.workers, server.vertx)::authenticateToken,
                     () -> service.getStatus().role().name(),
                     registry);
 

@@ -4,6 +4,7 @@ import io.interlock.core.api.User;
 import io.interlock.replica.ReplicaService;
 import io.interlock.server.http.routing.ProblemException;
 import io.interlock.server.http.routing.Route.Access;
+import io.vertx.core.Vertx;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -14,9 +15,13 @@ final class Authenticator {
     private final ReplicaService service;
     private final @Nullable JwtVerifier jwtVerifier;
 
-    Authenticator(ReplicaService service, @Nullable OidcSettings oidc, Executor workers) {
+    Authenticator(ReplicaService service, @Nullable OidcSettings oidc, Executor workers, Vertx vertx) {
         this.service = service;
-        this.jwtVerifier = oidc == null ? null : new JwtVerifier(oidc, workers);
+        JwtVerifier verifier = oidc == null ? null : new JwtVerifier(oidc, workers);
+        if (verifier != null) {
+            vertx.setPeriodic(1, SigningKeyCache.REFRESH_INTERVAL.toMillis(), timerId -> verifier.refreshKeys());
+        }
+        jwtVerifier = verifier;
     }
 
     CompletableFuture<User> authenticateToken(String token, Access access) {
@@ -24,9 +29,22 @@ final class Authenticator {
             throw new ProblemException(403, "This request needs a local token instead of a JWT");
         }
         CompletableFuture<Optional<User>> found = jwtVerifier != null && JwtVerifier.isJwt(token)
-                ? jwtVerifier.verifyToken(token).thenCompose(service::findUser)
+                ? jwtVerifier.verifyToken(token).thenCompose(this::findJwtUser)
                 : service.authenticateToken(token);
         return found.thenApply(user -> user.orElseThrow(() ->
                 new ProblemException(401, "The token is unknown or revoked, or its user is unknown or disabled")));
+    }
+
+    /** Names must match exactly, because a provider may give two people names that differ only in case. */
+    private CompletableFuture<Optional<User>> findJwtUser(String name) {
+        return service.findUserIgnoringCase(name).thenApply(user -> {
+            if (user.isPresent() && !user.get().name().equals(name)) {
+                throw new ProblemException(
+                        401,
+                        "The JWT names the user '%s', which differs in letter case from the account '%s'; correct the name at the provider, or choose another oidc.userClaim"
+                                .formatted(name, user.get().name()));
+            }
+            return user;
+        });
     }
 }

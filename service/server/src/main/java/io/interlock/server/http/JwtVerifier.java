@@ -5,16 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.KeySourceException;
-import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
-import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.interlock.core.InvalidInputException;
@@ -39,15 +39,22 @@ final class JwtVerifier {
     private static final int MAX_CACHED_TOKENS = 4096;
     private static final Duration CACHE_LIFETIME = Duration.ofMinutes(1);
 
-    /** Cached signing keys stay usable this long while the provider is unreachable. */
-    private static final Duration PROVIDER_OUTAGE_TOLERANCE = Duration.ofHours(12);
-
     /** The library's default of 500 ms is too short for a distant or busy provider. */
     private static final int PROVIDER_TIMEOUT_MS = 5_000;
 
+    /** RFC 7515 lets a producer keep the prefix of the media type. */
+    private static final DefaultJOSEObjectTypeVerifier<SecurityContext> TYPE_VERIFIER =
+            new DefaultJOSEObjectTypeVerifier<>(
+                    JOSEObjectType.JWT,
+                    new JOSEObjectType("application/jwt"),
+                    new JOSEObjectType("at+jwt"),
+                    new JOSEObjectType("application/at+jwt"),
+                    null);
+
     private record VerifiedToken(String user, Instant validUntil) {}
 
-    private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+    private final SigningKeyCache signingKeys;
+    private final DefaultJWTClaimsVerifier<SecurityContext> claimsVerifier;
     private final Map<String, VerifiedToken> cache = new ConcurrentHashMap<>();
     private final String userClaim;
     private final Executor workers;
@@ -57,16 +64,18 @@ final class JwtVerifier {
         userClaim = requireNonNullElse(settings.userClaim(), "sub");
         var retriever = new DefaultResourceRetriever(
                 PROVIDER_TIMEOUT_MS, PROVIDER_TIMEOUT_MS, JWKSourceBuilder.DEFAULT_HTTP_SIZE_LIMIT);
-        JWKSource<SecurityContext> keys = JWKSourceBuilder.create(parseKeysUrl(settings.jwksUrl()), retriever)
-                .outageTolerant(PROVIDER_OUTAGE_TOLERANCE.toMillis())
-                .build();
-        processor.setJWSKeySelector(new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys));
-        processor.setJWSTypeVerifier(
-                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-        processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
+        URL keysUrl = parseKeysUrl(settings.jwksUrl());
+        signingKeys = new SigningKeyCache(
+                () -> JWKSet.parse(retriever.retrieveResource(keysUrl).getContent()), System::nanoTime);
+        claimsVerifier = new DefaultJWTClaimsVerifier<>(
                 settings.audience(),
                 new JWTClaimsSet.Builder().issuer(settings.issuer()).build(),
-                Set.of("exp", userClaim)));
+                Set.of("exp", userClaim));
+    }
+
+    /** Downloads the keys in the background. A failure is reported to the requests that need them. */
+    void refreshKeys() {
+        var unused = signingKeys.refreshKeys();
     }
 
     /** Local tokens are hexadecimal. A JWT starts with the Base64 form of its header's opening brace and quote. */
@@ -77,14 +86,33 @@ final class JwtVerifier {
     /** Returns the user name in {@code token}. For a recently verified token, the future is already complete. */
     CompletableFuture<String> verifyToken(String token) {
         VerifiedToken cached = cache.get(token);
-        return cached != null && Instant.now().isBefore(cached.validUntil())
-                ? CompletableFuture.completedFuture(cached.user())
-                : CompletableFuture.supplyAsync(() -> verifyAndCache(token), workers);
+        if (cached != null && Instant.now().isBefore(cached.validUntil())) {
+            return CompletableFuture.completedFuture(cached.user());
+        }
+        return CompletableFuture.supplyAsync(() -> parseToken(token), workers).thenCompose(jwt -> {
+            String keyId = jwt.getHeader().getKeyID();
+            return signingKeys
+                    .getKeys(keys -> keyId == null || keys.getKeyByKeyId(keyId) != null)
+                    .thenApplyAsync(keys -> verifyAndCache(token, jwt, keys), workers);
+        });
     }
 
-    private String verifyAndCache(String token) {
+    private static SignedJWT parseToken(String token) {
         try {
-            JWTClaimsSet claims = processor.process(token, null);
+            return SignedJWT.parse(token);
+        } catch (ParseException e) {
+            throw new ProblemException(401, "The JWT is invalid: " + e.getMessage());
+        }
+    }
+
+    private String verifyAndCache(String token, SignedJWT jwt, JWKSet keys) {
+        DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+        processor.setJWSKeySelector(
+                new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, new ImmutableJWKSet<>(keys)));
+        processor.setJWSTypeVerifier(TYPE_VERIFIER);
+        processor.setJWTClaimsSetVerifier(claimsVerifier);
+        try {
+            JWTClaimsSet claims = processor.process(jwt, null);
             String user = claims.getStringClaim(userClaim);
             if (user == null || claims.getExpirationTime() == null) {
                 throw new BadJOSEException("claim \"exp\" or \"" + userClaim + "\" is null");
@@ -96,10 +124,6 @@ final class JwtVerifier {
                     claims.getExpirationTime().toInstant(), Instant.now().plus(CACHE_LIFETIME)));
             cache.put(token, new VerifiedToken(user, validUntil));
             return user;
-        } catch (RateLimitReachedException e) {
-            throw new ProblemException(401, "The JWT is invalid: its signing key is unknown");
-        } catch (KeySourceException e) {
-            throw new ProblemException(503, "Cannot load the keys of the OIDC provider: " + e.getMessage());
         } catch (ParseException | BadJOSEException | JOSEException e) {
             throw new ProblemException(401, "The JWT is invalid: " + e.getMessage());
         }

@@ -171,7 +171,7 @@ class ApiContractTest {
     void exportsEveryMetricOfTheAlertRules() throws IOException {
         replica.requestJson(
                 "POST", "/v1/commands", "operator", "{'requestId':'metrics','device':'Q9','action':'CLOSE'}");
-        List<String> names = Pattern.compile("\\b(interlock|disk)_\\w+")
+        List<String> names = Pattern.compile("\\b(interlock|disk)_(?!gateway_)\\w+")
                 .matcher(Files.readString(Path.of("../../operations/alerts.yml")))
                 .results()
                 .map(result -> "\n" + result.group())

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.RSASSASigner;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Signs in with the JWTs of a provider whose keys a local server publishes. */
 class OidcTest {
@@ -64,6 +67,22 @@ class OidcTest {
                         .get("name")
                         .asText())
                 .isEqualTo("admin1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"at+jwt, 200", "application/at+jwt, 200", "JWT, 200", "logout+jwt, 401"})
+    void checksTokenType(String type, int expectedStatus) throws JOSEException {
+        assertThat(replica.sendRequest("GET", "/v1/me", signClaims(createClaims(), key, new JOSEObjectType(type)), "")
+                        .statusCode())
+                .isEqualTo(expectedStatus);
+    }
+
+    @Test
+    void explainsUserNameInAnotherCase() throws JOSEException {
+        assertThat(replica.sendRequest(
+                                "GET", "/v1/me", signClaims(createClaims().claim("upn", "Operator"), key), "")
+                        .body())
+                .contains("401", "'Operator'", "letter case", "'operator'");
     }
 
     @Test
@@ -129,8 +148,13 @@ class OidcTest {
     }
 
     private static String signClaims(JWTClaimsSet.Builder claims, RSAKey signingKey) throws JOSEException {
+        return signClaims(claims, signingKey, null);
+    }
+
+    private static String signClaims(JWTClaimsSet.Builder claims, RSAKey signingKey, JOSEObjectType type)
+            throws JOSEException {
         SignedJWT jwt = new SignedJWT(
-                new JWSHeader.Builder(JWSAlgorithm.RS256).keyID("1").build(), claims.build());
+                new JWSHeader.Builder(JWSAlgorithm.RS256).keyID("1").type(type).build(), claims.build());
         jwt.sign(new RSASSASigner(signingKey));
         return jwt.serialize();
     }

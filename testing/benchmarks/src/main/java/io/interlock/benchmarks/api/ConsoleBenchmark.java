@@ -65,9 +65,8 @@ public final class ConsoleBenchmark {
 
     private void openConsole(ClusterFile cluster, int index, ModelDefinition.Switch device, boolean isObserver) {
         if (isObserver) {
-            clients.add(InterlockClient.connect(ClientSettings.of(
-                    List.of(cluster.getReplicaUrls().get(index)),
-                    ClientSettings.of(cluster).caCertificate())));
+            clients.add(InterlockClient.connect(ClientSettings.of(cluster)
+                    .withUrls(List.of(cluster.getReplicaUrls().get(index)))));
         }
         Session session = clients.get(index % clients.size()).openSession(cluster.getToken("operator1"));
         Map<String, String> query =

@@ -82,9 +82,8 @@ public final class TestCluster implements AutoCloseable {
     private InterlockClient getClient(List<String> urls) {
         return clientsByUrls.computeIfAbsent(
                 urls,
-                key -> InterlockClient.connect(ClientSettings.of(
-                                urls, ClientSettings.of(getClusterFile()).caCertificate())
-                        .withTimeoutMs(CLIENT_TIMEOUT_MS)));
+                key -> InterlockClient.connect(
+                        ClientSettings.of(getClusterFile()).withUrls(urls).withTimeoutMs(CLIENT_TIMEOUT_MS)));
     }
 
     public Session openSession(String user) {

@@ -166,8 +166,7 @@ public final class Benchmark {
     private List<ServiceStatus> collectReplicaStatuses() {
         List<ServiceStatus> statuses = new ArrayList<>();
         for (String url : cluster.getReplicaUrls()) {
-            ClientSettings settings =
-                    ClientSettings.of(List.of(url), ClientSettings.of(cluster).caCertificate());
+            ClientSettings settings = ClientSettings.of(cluster).withUrls(List.of(url));
             try (InterlockClient replicaClient = InterlockClient.connect(settings.withTimeoutMs(STATUS_TIMEOUT_MS))) {
                 replicaClient
                         .openSession(cluster.getToken("operator1"))

@@ -77,8 +77,7 @@ public final class StatusCommand extends ClientCommand {
 
     private ReplicaReport queryReplica(String url) {
         ClientSettings all = connection.getSettings();
-        ClientSettings single = ClientSettings.of(List.of(url), all.caCertificate())
-                .withTimeoutMs(Math.min(all.timeoutMs(), MAX_TIMEOUT_MS));
+        ClientSettings single = all.withUrls(List.of(url)).withTimeoutMs(Math.min(all.timeoutMs(), MAX_TIMEOUT_MS));
         try (InterlockClient client = InterlockClient.connect(single)) {
             return new ReplicaReport(
                     url, client.openSession(connection.getToken()).getStatus().join(), null);

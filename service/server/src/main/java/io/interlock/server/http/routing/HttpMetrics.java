@@ -23,6 +23,8 @@ final class HttpMetrics {
     private final List<Counter> decisionsByOutcome;
     private final List<Counter> refusalsByReason;
     private final MeterProvider<Timer> latencies;
+    /** Exists from the start, because Prometheus computes no increase for the first sample of a series. */
+    private final Counter internalErrors;
 
     HttpMetrics(MeterRegistry registry) {
         decisionsByOutcome = Stream.of(Outcome.values())
@@ -37,6 +39,9 @@ final class HttpMetrics {
                         .tag("reason", code.name())
                         .register(registry))
                 .toList();
+        internalErrors = Counter.builder("interlock.http.internal.errors")
+                .description("Responses with status 500")
+                .register(registry);
         latencies = Timer.builder("interlock.http.request.duration")
                 .description("Time from the request's header to its response")
                 .serviceLevelObjectives(LATENCY_BUCKETS)
@@ -47,6 +52,9 @@ final class HttpMetrics {
         latencies
                 .withTags("method", route.method().name(), "route", route.path(), "status", Integer.toString(status))
                 .record(Duration.ofNanos(durationNs));
+        if (status == 500) {
+            internalErrors.increment();
+        }
         if (reply instanceof Decision decision && !decision.replayed()) {
             decisionsByOutcome.get(decision.outcome().ordinal()).increment();
             for (Reason reason : decision.reasons()) {
