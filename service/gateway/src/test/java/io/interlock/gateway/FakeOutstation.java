@@ -64,6 +64,16 @@ final class FakeOutstation implements ConnectionHandler {
         sendEncodedAsdu(AsduCodec.encodeAsdu(asdu));
     }
 
+    /** Sends {@code asdu} after {@code delayMs}, unless the current connection has closed by then. */
+    void sendAsduLater(Asdu asdu, long delayMs) {
+        LinkLayer target = link;
+        process.schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), () -> {
+            if (target.equals(link)) {
+                sendAsdu(asdu);
+            }
+        });
+    }
+
     void sendEncodedAsdu(byte[] asdu) {
         link.sendAsdu(asdu, process.getMonotonicTimeNs());
     }

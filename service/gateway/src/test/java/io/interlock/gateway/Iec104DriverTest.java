@@ -16,11 +16,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.Action;
-import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.PointValue;
 import io.interlock.core.testing.MutationFuzzer;
-import io.interlock.gateway.iec104.Iec104Configuration;
-import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.AsduType;
@@ -28,45 +25,22 @@ import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class Iec104DriverTest extends SimulatedGatewayTest {
+class Iec104DriverTest extends AbstractIec104Test {
     private static final String TIME_ZONE = "Europe/Berlin";
 
-    private final FakeOutstation station = new FakeOutstation(world.startProcess("A"));
-
     @BeforeEach
-    void connectStation(@TempDir Path directory) throws IOException {
-        Path pointList = Files.writeString(directory.resolve("points.csv"), FakeOutstation.POINT_LIST);
-        startGateway(
-                new Iec104Configuration(
-                        pointList,
-                        List.of(Iec104Station.of("A", "A:2404").withSettings(Map.of("timeZone", TIME_ZONE))),
-                        null,
-                        null),
-                null);
-        runUntil(() -> leader.isLinkUp("A"));
-    }
-
-    /** Stops answering interrogations, and returns the first unanswered one. */
-    private Asdu holdInterrogation() {
-        List<Asdu> requests = new ArrayList<>();
-        station.interrogationHandler = requests::add;
-        runUntil(() -> !requests.isEmpty());
-        return requests.getFirst();
+    void connectStation() {
+        linkStation(Map.of("timeZone", TIME_ZONE));
     }
 
     @ParameterizedTest
@@ -231,18 +205,7 @@ class Iec104DriverTest extends SimulatedGatewayTest {
     @Nested
     class Commands {
         private DeliverCommand deliverClose(String device, boolean synchronize, long epochOffset) {
-            DeliverCommand delivery = new DeliverCommand(new FieldCommand(
-                    "permit-" + device,
-                    1,
-                    "A",
-                    device,
-                    Action.CLOSE,
-                    synchronize,
-                    leader.getReports("A").getLast().epoch() + epochOffset,
-                    leader.getWatermarks("A").getLast().stationClockMs() + 2000));
-            leader.sendMessage(delivery);
-            runForMs(50);
-            return delivery;
+            return deliverCommand(device, Action.CLOSE, synchronize, epochOffset);
         }
 
         @ParameterizedTest

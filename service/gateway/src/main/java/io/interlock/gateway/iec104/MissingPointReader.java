@@ -2,6 +2,7 @@ package io.interlock.gateway.iec104;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
@@ -9,6 +10,7 @@ import io.interlock.iec104.asdu.InformationObject;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,8 @@ import java.util.Set;
 
 /**
  * Reads (type 102) the objects that a poll omitted. A reply carries no request id, so the first one after a timeout has
- * no known age, and polls do not wait for that object until it has arrived.
+ * no known age, and polls do not wait for that object until it has arrived. An overdue read is repeated in case it was
+ * lost; a reply after that ends the connection, because another one may still follow.
  */
 final class MissingPointReader {
     /** Leaves room for commands in a window of the default size. */
@@ -30,6 +33,7 @@ final class MissingPointReader {
     private final Deque<Integer> unsentAddresses = new ArrayDeque<>();
     private final Set<Integer> outstandingAddresses = new LinkedHashSet<>();
     private final Map<Integer, Long> overdueSendTimesNs = new HashMap<>();
+    private final Set<Integer> repeatedAddresses = new HashSet<>();
     private long lastProgressNs;
 
     MissingPointReader(RequestSender sender, int commonAddress) {
@@ -58,6 +62,8 @@ final class MissingPointReader {
             int address = unsentAddresses.removeFirst();
             if (overdueSendTimesNs.replace(address, nowNs) == null) {
                 outstandingAddresses.add(address);
+            } else {
+                repeatedAddresses.add(address);
             }
             sender.sendAsdu(Asdu.of(
                     AsduType.C_RD_NA_1,
@@ -79,6 +85,10 @@ final class MissingPointReader {
 
     /** Returns true if a response for {@code address} answers a read that has timed out. */
     boolean acceptOverdueResponse(int address) {
+        if (repeatedAddresses.contains(address)) {
+            throw new InvalidInputException(
+                    "the read of address " + address + " was answered only after it was repeated");
+        }
         return overdueSendTimesNs.remove(address) != null;
     }
 }

@@ -1,0 +1,152 @@
+package io.interlock.gateway;
+
+import static io.interlock.core.telemetry.PointValue.CLOSED;
+import static io.interlock.core.telemetry.PointValue.LIVE;
+import static io.interlock.core.telemetry.PointValue.OPEN;
+import static io.interlock.core.telemetry.PointValue.UNCONFIRMED;
+import static io.interlock.iec104.asdu.InformationObject.DOUBLE_OFF;
+import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.Action;
+import io.interlock.core.telemetry.PointValue;
+import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.gateway.iec104.Iec104Station;
+import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.transport.NettyNetwork;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Point types, several common addresses, and several stations on one connection. */
+class Iec104AddressingTest extends AbstractIec104Test {
+    private static final Iec104Station STATION_A = Iec104Station.of("A", "A:2404");
+    private static final Iec104Station STATION_B = Iec104Station.of("B", "A:2404");
+
+    private boolean isSecondAddressSilent;
+
+    /** Common address 6 reports object 1 as closed. */
+    @BeforeEach
+    void addSecondCommonAddress() {
+        station.interrogationHandler = request -> {
+            if (request.commonAddress() == FakeOutstation.COMMON_ADDRESS) {
+                station.answerInterrogation(request);
+            } else if (!isSecondAddressSilent) {
+                station.confirmRequest(request);
+                station.sendAsdu(Asdu.of(
+                        AsduType.M_DP_NA_1, Cause.INTERROGATED, 6, List.of(new InformationObject(1, DOUBLE_ON, 0, 0))));
+                station.sendAsdu(request.createReply(Cause.ACTIVATION_TERMINATION, false));
+            }
+        };
+    }
+
+    private void linkBothStations() {
+        dialStations(HEADER + "A,A.Q0,double,5,1,,101\nB,B.Q0,double,6,1,,101", STATION_B, STATION_A);
+        runUntil(() -> leader.isLinkUp("A") && leader.isLinkUp("B"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"double,5,1", "double,5,2,,101", "single_pair,5,2,,,,1", "pass_through,5,,,101"})
+    void refusesStationsThatShareAnObjectAddress(String row) {
+        assertThatThrownBy(() -> dialStations(HEADER + "A,A.Q0,double,5,1,,101\nB,B.Q0," + row, STATION_A, STATION_B))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContainingAll("stations 'A' and 'B'", "common address 5", "'A.Q0' and 'B.Q0'");
+    }
+
+    @Test
+    void recognizesTwoNamesOfOneSocket() throws IOException {
+        Path file = Files.writeString(directory.resolve("points.csv"), HEADER + "A,A.Q0,double,5,1\nB,B.Q0,double,5,1");
+        var configuration = new Iec104Configuration(
+                file,
+                List.of(Iec104Station.of("A", "localhost:2404"), Iec104Station.of("B", "127.0.0.1:02404")),
+                null,
+                null);
+
+        assertThatThrownBy(() -> configuration.loadOutstations(NettyNetwork.createPlain()::resolveAddress))
+                .hasMessageContaining("stations 'A' and 'B'");
+    }
+
+    @Test
+    void refusesStationsThatDisagreeOnTheirConnection() {
+        assertThatThrownBy(() -> dialStations(
+                        HEADER + "A,A.Q0,double,5,1\nB,B.Q0,double,6,1",
+                        STATION_A,
+                        STATION_B.withSettings(Map.of("plaintext", true))))
+                .hasMessageContaining("differ in plaintext");
+    }
+
+    @Test
+    void keepsTheStationsOfOneConnectionApart() {
+        linkBothStations();
+        int connectionCount = station.connectionCount;
+        deliverCommand("B.Q0", Action.OPEN);
+        assertStaysFresh("B", 10_000);
+
+        assertThat(leader.getValues("A.Q0")).containsExactly(OPEN);
+        assertThat(leader.getValues("B.Q0")).containsExactly(CLOSED);
+        assertThat(station.commands).extracting(Asdu::commonAddress).containsExactly(6, 6);
+        assertThat(station.connectionCount).isEqualTo(connectionCount);
+    }
+
+    @Test
+    void keepsAStationFreshWhileAnotherOnItsConnectionIsSilent() {
+        linkBothStations();
+        isSecondAddressSilent = true;
+        assertStaysFresh("A", 30_000);
+        assertThat(leader.getSnapshotReports("A")).hasSize(1);
+
+        isSecondAddressSilent = false;
+        runForMs(10_000);
+        assertStaysFresh("B", 3000);
+    }
+
+    @Test
+    void agesAStationByItsOldestCommonAddress() {
+        dialStations(HEADER + "A,A.Q0,double,5,1\nA,A.Q1,double_inverted,6,1,,101,double_inverted", STATION_A);
+        runUntil(() -> leader.isLinkUp("A"));
+        deliverCommand("A.Q1", Action.CLOSE);
+        assertThat(leader.getValues("A.Q1")).containsExactly(OPEN);
+        assertThat(station.getExecutes())
+                .flatMap(Asdu::objects)
+                .extracting(InformationObject::value)
+                .containsExactly(DOUBLE_OFF);
+
+        isSecondAddressSilent = true;
+        runForMs(2100);
+        assertThat(leader.getAgeMs("A")).isGreaterThan(2000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0,CLOSED", "0,1,OPEN", "0,0,INTERMEDIATE", "1,1,FAULTY", "0x80,1,BAD_QUALITY"})
+    void combinesAPairOfSinglePoints(int closedContact, int openContact, PointValue expected) {
+        station.setReply(AsduType.M_SP_NA_1, 11, closedContact, 0);
+        station.setReply(AsduType.M_SP_NA_1, 12, openContact, 0);
+        dialStations(HEADER + "A,A.Q0,single_pair,5,11,,,,12", STATION_A);
+        runUntil(() -> leader.isLinkUp("A"));
+        station.sendEvent(AsduType.M_SP_TB_1, 12, 1 - openContact);
+        runForMs(2000);
+
+        assertThat(leader.getValues("A.Q0")).containsExactly(expected, UNCONFIRMED);
+    }
+
+    @Test
+    void readsAMeasurementWithoutQualityDescriptor() {
+        station.setReply(AsduType.M_ME_ND_1, 3, 0x54F1, 0);
+        dialStations(HEADER + "A,A.VT,21,5,3,200", STATION_A);
+        runUntil(() -> leader.isLinkUp("A"));
+
+        assertThat(leader.getValues("A.VT")).containsExactly(LIVE);
+    }
+}
