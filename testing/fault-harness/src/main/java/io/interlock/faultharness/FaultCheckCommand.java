@@ -82,6 +82,12 @@ public final class FaultCheckCommand implements Callable<Integer> {
     @Option(names = "--iec104-percent", description = "The share of stations that speak IEC 60870-5-104.")
     int iec104Percent = 50;
 
+    @Option(
+            names = "--iec104-behavior",
+            split = ",",
+            description = "The real RTU behaviors that those stations imitate, as for up.")
+    List<String> iec104Behaviors = List.of();
+
     @Option(names = "--update-rate", description = "Station updates per second.")
     int updateRate = 150_000;
 
@@ -160,6 +166,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 stationCount,
                 replicaCount,
                 iec104Percent,
+                iec104Behaviors,
                 updateRate,
                 leaderTimeoutMs,
                 stepsClocks,

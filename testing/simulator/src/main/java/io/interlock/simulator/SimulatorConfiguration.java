@@ -1,6 +1,7 @@
 package io.interlock.simulator;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.simulator.iec104.OutstationBehavior;
 import io.interlock.transport.Addresses;
 import io.interlock.transport.Identity;
 import java.nio.file.Path;
@@ -72,6 +73,6 @@ public record SimulatorConfiguration(
     /** A gateway, and the {@code host:port} at which it accepts stations. */
     public record Gateway(String id, String address) {}
 
-    /** The {@code host:port} of an IEC 104 station, and the CSV file with its addresses. */
-    public record Iec104(String listenAddress, Path pointListFile) {}
+    /** The {@code host:port} of an IEC 104 station, the CSV file with its addresses, and its deviations. */
+    public record Iec104(String listenAddress, Path pointListFile, Set<OutstationBehavior> behaviors) {}
 }

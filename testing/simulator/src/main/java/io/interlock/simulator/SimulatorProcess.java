@@ -10,6 +10,7 @@ import io.interlock.simulator.grid.Field;
 import io.interlock.simulator.grid.PointCatalog;
 import io.interlock.simulator.grid.StateFile;
 import io.interlock.simulator.iec104.Iec104StationDriver;
+import io.interlock.simulator.iec104.OutstationBehavior;
 import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.simulator.recording.FieldEvent;
 import io.interlock.simulator.recording.RecordFile;
@@ -120,7 +121,8 @@ public final class SimulatorProcess implements AutoCloseable {
     }
 
     private Function<Station, StationDriver> createDriverFactory(HostedStation hosted) {
-        Network network = NettyNetwork.createWithTls(locateTlsFiles(new Identity(Identity.Role.STATION, hosted.id())));
+        NettyNetwork network =
+                NettyNetwork.createWithTls(locateTlsFiles(new Identity(Identity.Role.STATION, hosted.id())));
         SimulatorConfiguration.Iec104 iec104 = hosted.iec104();
         if (iec104 == null) {
             return station -> new ProtobufStationDriver(station, network, hosted.gateways());
@@ -128,8 +130,15 @@ public final class SimulatorProcess implements AutoCloseable {
         PointList.StationAddresses addresses = pointLists
                 .computeIfAbsent(iec104.pointListFile(), PointListCsv::readFile)
                 .getStation(hosted.id());
-        return station ->
-                new Iec104StationDriver(station, network, iec104.listenAddress(), addresses, InstantSource.system());
+        Network outstationNetwork =
+                iec104.behaviors().contains(OutstationBehavior.TLS_1_2) ? network.selectProtocols("TLSv1.2") : network;
+        return station -> new Iec104StationDriver(
+                station,
+                outstationNetwork,
+                iec104.listenAddress(),
+                addresses,
+                iec104.behaviors(),
+                InstantSource.system());
     }
 
     private SimulatorEnvironment createEnvironment(String threadName) {

@@ -1,5 +1,6 @@
 package io.interlock.deployment;
 
+import io.interlock.simulator.iec104.BehaviorSelection;
 import io.interlock.transport.PortAllocator;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 public record Iec104Options(
         @Nullable ExternalStations external,
         boolean isShadow,
-        @Nullable PortAllocator proxyPorts) {
-    public static final Iec104Options DEFAULT = new Iec104Options(null, false, null);
+        @Nullable PortAllocator proxyPorts,
+        BehaviorSelection behaviors) {
+    public static final Iec104Options DEFAULT = new Iec104Options(null, false, null, BehaviorSelection.NONE);
 
     boolean appliesTo(String stationId) {
         return external == null || getExternalStations().contains(stationId);

@@ -6,12 +6,14 @@ import io.interlock.client.ClusterFile;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.Deployment.Host;
 import io.interlock.iec104.pointlist.PointList;
+import io.interlock.iec104.pointlist.PointList.StationAddresses;
 import io.interlock.iec104.pointlist.PointListCsv;
 import io.interlock.iec104.pointlist.PointListGenerator;
 import io.interlock.protocol.codec.FileAccess;
 import io.interlock.protocol.codec.Json;
 import io.interlock.simulator.SimulatorConfiguration;
 import io.interlock.simulator.SimulatorConfiguration.HostedStation;
+import io.interlock.simulator.iec104.OutstationBehavior;
 import io.interlock.transport.Addresses;
 import io.interlock.transport.Identity;
 import io.interlock.transport.PortAllocator;
@@ -23,6 +25,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Configures the gateways to dial the simulated and the external IEC 60870-5-104 stations, and records the result. */
 final class Iec104Wiring {
@@ -56,10 +59,16 @@ final class Iec104Wiring {
                 recordCertificate(station.id(), settings);
             } else if (remainingPorts.hasNext() && pointList.stations().containsKey(station.id())) {
                 String address = hostName + ":" + remainingPorts.next();
+                Set<OutstationBehavior> behaviors = options.behaviors().getBehaviors(station.id(), converted.size());
+                StationAddresses addresses = pointList.getStation(station.id());
+                PointListGenerator.addOverflowPoint(addresses);
+                pointList.stations().put(station.id(), OutstationBehavior.adaptAddresses(addresses, behaviors));
                 converted.add(new HostedStation(
-                        station.id(), station.gateways(), new SimulatorConfiguration.Iec104(address, POINT_LIST_FILE)));
+                        station.id(),
+                        station.gateways(),
+                        new SimulatorConfiguration.Iec104(address, POINT_LIST_FILE, behaviors)));
                 settings = Json.getMapper()
-                        .createObjectNode()
+                        .<ObjectNode>valueToTree(OutstationBehavior.getGatewaySettings(behaviors))
                         .put("station", station.id())
                         .put("address", address);
             } else {
@@ -74,7 +83,11 @@ final class Iec104Wiring {
                         .add(settings.deepCopy());
             }
         }
-        pointList.stations().values().forEach(PointListGenerator::addOverflowPoint);
+        options.behaviors()
+                .checkStations(converted.stream()
+                        .filter(station -> station.iec104() != null)
+                        .map(HostedStation::id)
+                        .toList());
         if (external != null) {
             pointList.stations().putAll(external.pointList().stations());
         }

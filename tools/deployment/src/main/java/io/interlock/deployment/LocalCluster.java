@@ -50,7 +50,8 @@ public final class LocalCluster implements AutoCloseable {
         iec104 = new Iec104Options(
                 options.iec104File == null ? null : ExternalStations.readFile(options.iec104File, model),
                 options.isShadow,
-                options.hasScadaProxy ? ports : null);
+                options.hasScadaProxy ? ports : null,
+                options.iec104Behaviors);
         boolean usesOptimizingCompiler = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_OPTIMIZATION
                 && model.switches().size() >= MIN_SWITCHES_FOR_OPTIMIZATION;
         jvmOptions = usesOptimizingCompiler ? List.of() : FAST_START_OPTIONS;

@@ -1,6 +1,8 @@
 package io.interlock.deployment;
 
+import io.interlock.simulator.iec104.BehaviorSelection;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The builder of the settings of a {@link LocalCluster}. */
@@ -23,6 +25,7 @@ public final class LocalClusterOptions {
     int updateRate;
     int stationsPerProcess = SimulatedField.Settings.DEFAULT_STATIONS_PER_PROCESS;
     int iec104StationCount;
+    BehaviorSelection iec104Behaviors = BehaviorSelection.NONE;
     boolean isManualField;
     boolean isHttps;
     boolean isShadow;
@@ -79,6 +82,12 @@ public final class LocalClusterOptions {
     /** Makes the stations in {@code file}, a gateway's {@code iec104} object, external. */
     public LocalClusterOptions withIec104Configuration(@Nullable Path file) {
         iec104File = file;
+        return this;
+    }
+
+    /** Selects the behaviors of the simulated IEC 104 stations; see {@link BehaviorSelection}. */
+    public LocalClusterOptions withIec104Behaviors(List<String> items) {
+        iec104Behaviors = new BehaviorSelection(items);
         return this;
     }
 

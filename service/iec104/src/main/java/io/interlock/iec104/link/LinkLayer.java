@@ -46,6 +46,7 @@ public final class LinkLayer {
     private long testSentNs;
     private boolean isTestOutstanding;
     private boolean hasReceivedAsdu;
+    private boolean isFirstNumberSkipped;
 
     /** The controlling end dials and starts data transfer; the controlled end is the station. */
     public enum Role {
@@ -65,6 +66,12 @@ public final class LinkLayer {
         this.parameters = parameters;
         this.frameSender = frameSender;
         this.lastReceiveNs = nowNs;
+    }
+
+    /** Numbers the first I-frame 1, as some stations do. Call it before any frame. */
+    public void skipSendSequenceNumber() {
+        sendSequence = 1;
+        isFirstNumberSkipped = true;
     }
 
     /** Sends STARTDT, unless it was sent before. */
@@ -178,6 +185,10 @@ public final class LinkLayer {
     }
 
     private void acceptAcknowledgement(int sequence, long nowNs) {
+        if (isFirstNumberSkipped && sequence == 0) {
+            return;
+        }
+        isFirstNumberSkipped = false;
         int remainingCount = (sendSequence - sequence) & SEQUENCE_MASK;
         if (remainingCount > unacknowledgedSendTimesNs.size()) {
             throw new InvalidInputException("the receive sequence number is " + sequence + ", expected "

@@ -1,6 +1,7 @@
 package io.interlock.faultharness.cluster;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ public record ClusterSettings(
         int stationCount,
         int replicaCount,
         int iec104Percent,
+        List<String> iec104Behaviors,
         int updateRate,
         @Nullable Integer leaderTimeoutMs,
         boolean hasOwnClocks,

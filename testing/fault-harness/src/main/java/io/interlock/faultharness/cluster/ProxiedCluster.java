@@ -13,11 +13,13 @@ import io.interlock.deployment.ClusterInitializer;
 import io.interlock.deployment.Deployment;
 import io.interlock.deployment.Deployment.Host;
 import io.interlock.deployment.DeploymentDirectory;
+import io.interlock.deployment.Iec104Options;
 import io.interlock.deployment.InitialUsers;
 import io.interlock.deployment.SimulatedField;
 import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.Observation;
 import io.interlock.protocol.codec.Json;
+import io.interlock.simulator.iec104.BehaviorSelection;
 import io.interlock.transport.Addresses;
 import io.interlock.transport.Identity;
 import io.interlock.transport.PortAllocator;
@@ -82,7 +84,8 @@ public final class ProxiedCluster implements AutoCloseable {
         SimulatedField field = new SimulatedField(directory, deployment, model);
         List<Integer> iec104Ports = ports.allocatePortList(settings.stationCount() * settings.iec104Percent() / 100);
         Map<String, Path> simulatorFiles = field.writeConfigurations(
-                new SimulatedField.Settings(settings.updateRate(), settings.stationCount(), false, iec104Ports, true));
+                new SimulatedField.Settings(settings.updateRate(), settings.stationCount(), false, iec104Ports, true),
+                new Iec104Options(null, false, null, new BehaviorSelection(settings.iec104Behaviors())));
         addProcess(SIMULATOR, "simulate", requireNonNull(simulatorFiles.get(SIMULATOR)));
         Host spare = List.copyOf(replicas.values()).getLast();
         writeSpareFiles(spare);

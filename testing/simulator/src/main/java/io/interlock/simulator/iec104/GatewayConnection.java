@@ -15,7 +15,9 @@ import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.Identity;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,23 +27,36 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewayConnection implements ConnectionHandler {
     private static final int MAX_QUEUED_EVENT_ASDUS = 100;
+    private static final long CACHE_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(700);
+    private static final long REPLY_BATCH_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(800);
+    private static final int BUSY_POLL_PERIOD = 3;
 
     private final Station station;
     private final Iec104StationDriver driver;
+    private final ProcessImage image;
     private final CommandResponder commands;
+    private final Map<Integer, CachedValue> cache = new HashMap<>();
     private final LinkLayer link;
     private final Deque<byte[]> eventQueue = new ArrayDeque<>();
     private @Nullable ImpairedConnection connection;
     private Cancellable timer = () -> {};
     private String gatewayId = "";
     private long interrogationCount;
+    private long pollRequestCount;
     private boolean isOverflowSignaled;
+    private boolean isActive;
 
-    GatewayConnection(Station station, Iec104StationDriver driver, CommandResponder commands) {
+    private record CachedValue(int value, long expiryNs) {}
+
+    GatewayConnection(Station station, Iec104StationDriver driver, ProcessImage image, CommandResponder commands) {
+        this.image = image;
         this.station = station;
         this.driver = driver;
         this.commands = commands;
         link = new LinkLayer(LinkLayer.Role.CONTROLLED, LinkParameters.DEFAULT, this::sendFrame, getTimeNs());
+        if (driver.hasBehavior(OutstationBehavior.FIRST_FRAME_1)) {
+            link.skipSendSequenceNumber();
+        }
     }
 
     @Override
@@ -60,7 +75,21 @@ final class GatewayConnection implements ConnectionHandler {
 
     @Override
     public void onFrame(byte[] payload) {
+        driver.transmitFrame(false, payload, () -> closeOnLinkError(() -> receiveFrame(payload)));
+    }
+
+    private void receiveFrame(byte[] payload) {
+        if (connection == null) {
+            return;
+        }
+        boolean wasStarted = link.isStarted();
         byte[] asduBytes = link.receiveFrame(payload, getTimeNs());
+        if (link.isStarted() != wasStarted) {
+            changeTransferState();
+        }
+        if (asduBytes != null && !isActive) {
+            throw new InvalidInputException("an I-frame arrived on an inactive connection");
+        }
         Asdu request = asduBytes == null ? null : AsduCodec.decodeAsdu(asduBytes);
         if (request != null) {
             answerRequest(request);
@@ -82,7 +111,35 @@ final class GatewayConnection implements ConnectionHandler {
         return gatewayId;
     }
 
+    /** Stops data transfer without telling the peer. */
+    void deactivate() {
+        isActive = false;
+        eventQueue.clear();
+        commands.cancelSelection(this);
+    }
+
+    void cacheValue(int pointIndex, int value) {
+        cache.merge(
+                pointIndex,
+                new CachedValue(value, getTimeNs() + CACHE_LIFETIME_NS),
+                (cached, latest) -> cached.expiryNs() > getTimeNs() ? cached : latest);
+    }
+
+    private void changeTransferState() {
+        deactivate();
+        if (link.isStarted()) {
+            isActive = true;
+            cache.clear();
+            driver.activateConnection(this);
+            // No events were kept for this connection while it was stopped.
+            sendOverflowEvents();
+        }
+    }
+
     void queueEvents(List<byte[]> events) {
+        if (!isActive) {
+            return;
+        }
         for (byte[] event : events) {
             if (eventQueue.size() == MAX_QUEUED_EVENT_ASDUS) {
                 eventQueue.removeFirst();
@@ -97,8 +154,12 @@ final class GatewayConnection implements ConnectionHandler {
     private void signalOverflow() {
         if (!isOverflowSignaled) {
             isOverflowSignaled = true;
-            driver.createOverflowEvents().forEach(this::sendAsdu);
+            sendOverflowEvents();
         }
+    }
+
+    private void sendOverflowEvents() {
+        image.createOverflowEvents(driver.createTimeTag()).forEach(this::sendAsdu);
     }
 
     void sendReply(Asdu request, int cause, boolean isNegative) {
@@ -106,34 +167,74 @@ final class GatewayConnection implements ConnectionHandler {
     }
 
     private void answerRequest(Asdu request) {
-        if (request.commonAddress() != driver.getCommonAddress()) {
+        if (!image.hasCommonAddress(request.commonAddress())) {
             sendReply(request, Cause.UNKNOWN_COMMON_ADDRESS, true);
             return;
         }
         switch (request.type()) {
             case C_IC_NA_1 -> answerInterrogation(request);
-            case C_SC_TA_1, C_DC_TA_1 -> commands.answerCommand(this, request);
+            case C_RD_NA_1 -> station.runWhenCurrent(() -> answerRead(request));
+            case C_CS_NA_1 -> {
+                commands.setClock();
+                sendReply(request, Cause.ACTIVATION_CONFIRMATION, false);
+            }
+            case C_SC_NA_1, C_DC_NA_1, C_SC_TA_1, C_DC_TA_1 -> commands.answerCommand(this, request);
             default -> sendReply(request, Cause.UNKNOWN_TYPE, true);
         }
     }
 
+    private void answerRead(Asdu request) {
+        List<byte[]> reply = image.createReadReply(
+                request.commonAddress(), request.objects().getFirst().address());
+        if (reply.isEmpty()) {
+            sendReply(request, Cause.UNKNOWN_OBJECT_ADDRESS, true);
+        }
+        reply.forEach(this::sendAsdu);
+    }
+
+    /** Group 1 holds all listed points. */
     private void answerInterrogation(Asdu request) {
-        if (request.cause() != Cause.ACTIVATION || request.objects().getFirst().value() != Asdu.GENERAL_INTERROGATION) {
+        int group = request.objects().getFirst().value() - Asdu.GENERAL_INTERROGATION;
+        boolean isBusy =
+                driver.hasBehavior(OutstationBehavior.BUSY_POLLS) && ++pollRequestCount % BUSY_POLL_PERIOD == 0;
+        if (request.cause() != Cause.ACTIVATION || (group != 0 && group != 1) || isBusy) {
             sendReply(request, Cause.ACTIVATION_CONFIRMATION, true);
             return;
         }
         long arrivalTimeNs = getTimeNs();
-        station.runWhenCurrent(() -> {
+        Runnable reply = () -> station.runWhenCurrent(() -> sendInterrogationReply(request, arrivalTimeNs));
+        if (driver.hasBehavior(OutstationBehavior.BATCHED_REPLIES)) {
+            station.getLoop()
+                    .schedule(REPLY_BATCH_PERIOD_NS - Math.floorMod(arrivalTimeNs, REPLY_BATCH_PERIOD_NS), reply);
+        } else {
+            reply.run();
+        }
+    }
+
+    private void sendInterrogationReply(Asdu request, long arrivalTimeNs) {
+        if (!driver.hasBehavior(OutstationBehavior.NO_POLL_CONFIRMATION)) {
             sendReply(request, Cause.ACTIVATION_CONFIRMATION, false);
-            isOverflowSignaled = false;
-            driver.createInterrogationReply().forEach(this::sendAsdu);
+        }
+        // A stale value that no event has contradicted is undetectable, so a reply that overtakes events is current.
+        cache.values()
+                .removeIf(cached -> cached.expiryNs() <= getTimeNs() || !eventQueue.isEmpty() || isOverflowSignaled);
+        isOverflowSignaled = false;
+        image.createInterrogationReply(
+                        request.commonAddress(), request.objects().getFirst().value(), this::getReplyValue)
+                .forEach(this::sendAsdu);
+        if (!driver.hasBehavior(OutstationBehavior.NO_POLL_TERMINATION)) {
             sendReply(request, Cause.ACTIVATION_TERMINATION, false);
-            if (connection != null) {
-                // Recorded when the reply is queued, which can precede its transmission.
-                station.recordEvent(new FieldEvent.EchoSent(
-                        station.getId(), gatewayId, ++interrogationCount, 0, getTimeNs() - arrivalTimeNs));
-            }
-        });
+        }
+        if (connection != null) {
+            // Recorded when the reply is queued, which can precede its transmission.
+            station.recordEvent(new FieldEvent.EchoSent(
+                    station.getId(), gatewayId, ++interrogationCount, 0, getTimeNs() - arrivalTimeNs));
+        }
+    }
+
+    private int getReplyValue(int pointIndex) {
+        CachedValue cached = cache.get(pointIndex);
+        return cached == null ? image.getValue(pointIndex) : cached.value();
     }
 
     private void sendQueuedEvents() {
@@ -159,8 +260,9 @@ final class GatewayConnection implements ConnectionHandler {
     }
 
     private void sendFrame(byte[] frame) {
-        if (connection != null) {
-            connection.send(frame);
+        ImpairedConnection target = connection;
+        if (target != null) {
+            driver.transmitFrame(true, frame, () -> target.send(frame));
         }
     }
 

@@ -1,13 +1,12 @@
 package io.interlock.simulator.iec104;
 
-import io.interlock.iec104.asdu.AsduType;
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.interlock.iec104.asdu.Cause;
-import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.link.LinkLayer;
-import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointList.StationAddresses;
-import io.interlock.iec104.pointlist.PointType;
 import io.interlock.simulator.station.Station;
 import io.interlock.simulator.station.StationDriver;
 import io.interlock.transport.Cancellable;
@@ -15,22 +14,26 @@ import io.interlock.transport.Network;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A controlled IEC 60870-5-104 station whose time tags are in UTC. It reports only the points of its point list. */
+/** A controlled IEC 60870-5-104 station whose time tags are in UTC, with any set of {@link OutstationBehavior}s. */
 public final class Iec104StationDriver implements StationDriver {
+    private static final long MAX_HIDDEN_TRAVEL_NS = SECONDS.toNanos(15);
+
     private final Station station;
-    private final int commonAddress;
     private final InstantSource wallClock;
-    private final @Nullable PointAddress[] addressesByIndex;
-    private final List<PointAddress> overflowPoints;
+    private final Set<OutstationBehavior> behaviors;
+    private final ProcessImage image;
     private final CommandResponder commands;
+    private final SerialLine inboundLine;
+    private final SerialLine outboundLine;
     private final AsduPacker queuedEvents = new AsduPacker();
     private final List<GatewayConnection> connections = new ArrayList<>();
+    private final Map<Integer, Cancellable> hiddenTravelTimers = new HashMap<>();
     private final Cancellable listener;
     private boolean isClosed;
 
@@ -39,39 +42,46 @@ public final class Iec104StationDriver implements StationDriver {
             Network network,
             String listenAddress,
             StationAddresses addresses,
+            Set<OutstationBehavior> behaviors,
             InstantSource wallClock) {
         this.station = station;
-        this.commonAddress = addresses.points().getFirst().commonAddress();
         this.wallClock = wallClock;
-        Map<String, PointAddress> addressesById = addresses.points().stream()
-                .filter(point -> point.type() != PointType.OVERFLOW)
-                .collect(Collectors.toMap(PointAddress::point, Function.identity()));
-        addressesByIndex = station.getPoints().stream()
-                .map(point -> addressesById.get(point.id()))
-                .toArray(PointAddress[]::new);
-        overflowPoints = addresses.points().stream()
-                .filter(point -> point.type() == PointType.OVERFLOW)
-                .toList();
-        commands = new CommandResponder(station, addresses, wallClock);
+        this.behaviors = behaviors;
+        image = new ProcessImage(station, addresses, behaviors);
+        commands = new CommandResponder(station, addresses, behaviors, wallClock);
+        inboundLine = new SerialLine(station.getLoop());
+        outboundLine = new SerialLine(station.getLoop());
         listener = network.listen(
                 station.getLoop(),
                 listenAddress,
                 LinkLayer.FRAMING,
-                () -> new GatewayConnection(station, this, commands));
+                () -> new GatewayConnection(station, this, image, commands));
     }
 
     @Override
     public void queueUpdate(int pointIndex, int value) {
-        PointAddress point = addressesByIndex[pointIndex];
-        if (point != null) {
-            long timeTag = TimeTag.encodeInstant(wallClock.instant(), ZoneOffset.UTC);
-            queuedEvents.addObject(point.type().getTaggedType(), ValueEncoder.encodeValue(point, value, timeTag));
+        if (hasBehavior(OutstationBehavior.HIDDEN_TRAVEL)
+                && !station.getPoints().get(pointIndex).isSensor()) {
+            if (value == SWITCH_STATE_INTERMEDIATE_VALUE) {
+                hiddenTravelTimers.computeIfAbsent(
+                        pointIndex,
+                        key -> station.getLoop().schedule(MAX_HIDDEN_TRAVEL_NS, () -> {
+                            reportValue(pointIndex, value);
+                            flushUpdates();
+                        }));
+                return;
+            }
+            Cancellable timer = hiddenTravelTimers.remove(pointIndex);
+            if (timer != null) {
+                timer.cancel();
+            }
         }
+        reportValue(pointIndex, value);
     }
 
     @Override
     public boolean flushUpdates() {
-        List<byte[]> events = queuedEvents.drainAsdus(Cause.SPONTANEOUS, commonAddress);
+        List<byte[]> events = queuedEvents.drainAsdus(Cause.SPONTANEOUS);
         connections.forEach(connection -> connection.queueEvents(events));
         return !connections.isEmpty();
     }
@@ -97,8 +107,23 @@ public final class Iec104StationDriver implements StationDriver {
         dropLinks(null);
     }
 
-    int getCommonAddress() {
-        return commonAddress;
+    boolean hasBehavior(OutstationBehavior behavior) {
+        return behaviors.contains(behavior);
+    }
+
+    /** Runs {@code delivery} once {@code frame} has crossed the station's line. */
+    void transmitFrame(boolean isOutbound, byte[] frame, Runnable delivery) {
+        if (hasBehavior(OutstationBehavior.SLOW_LINK)) {
+            (isOutbound ? outboundLine : inboundLine).transmitFrame(frame, delivery);
+        } else {
+            delivery.run();
+        }
+    }
+
+    void activateConnection(GatewayConnection started) {
+        if (hasBehavior(OutstationBehavior.SINGLE_ACTIVE_CONNECTION)) {
+            connections.stream().filter(other -> !other.equals(started)).forEach(GatewayConnection::deactivate);
+        }
     }
 
     /** Returns false if the station stopped during the handshake of {@code connection}. */
@@ -111,23 +136,20 @@ public final class Iec104StationDriver implements StationDriver {
         commands.cancelSelection(connection);
     }
 
-    List<byte[]> createOverflowEvents() {
-        AsduPacker events = new AsduPacker();
-        long timeTag = TimeTag.encodeInstant(wallClock.instant(), ZoneOffset.UTC);
-        overflowPoints.forEach(
-                point -> events.addObject(AsduType.M_SP_TB_1, new InformationObject(point.address(), 1, 0, timeTag)));
-        return events.drainAsdus(Cause.SPONTANEOUS, commonAddress);
+    long createTimeTag() {
+        return TimeTag.encodeInstant(wallClock.instant(), ZoneOffset.UTC);
     }
 
-    List<byte[]> createInterrogationReply() {
-        AsduPacker reply = new AsduPacker();
-        for (int index = 0; index < addressesByIndex.length; index++) {
-            PointAddress point = addressesByIndex[index];
-            if (point != null) {
-                reply.addObject(
-                        point.type().getUntaggedType(), ValueEncoder.encodeValue(point, station.getValue(index), 0));
-            }
+    private void reportValue(int pointIndex, int value) {
+        int previousValue = image.getValue(pointIndex);
+        boolean isNoise = value == previousValue || value != station.getValue(pointIndex);
+        if (isNoise && hasBehavior(OutstationBehavior.SLOW_LINK)) {
+            return;
         }
-        return reply.drainAsdus(Cause.INTERROGATED, commonAddress);
+        if (!isNoise && hasBehavior(OutstationBehavior.CACHED_REPLIES)) {
+            connections.forEach(connection -> connection.cacheValue(pointIndex, previousValue));
+        }
+        image.setValue(pointIndex, value);
+        image.addEvent(queuedEvents, pointIndex, createTimeTag());
     }
 }

@@ -13,24 +13,31 @@ import io.interlock.iec104.pointlist.PointList.PointAddress;
 final class ValueEncoder {
     private ValueEncoder() {}
 
-    static InformationObject encodeValue(PointAddress point, int value, long timeTag) {
+    /** Returns the information object at {@code address}, which is one of the monitored addresses of {@code point}. */
+    static InformationObject encodeValue(PointAddress point, int address, int value, long timeTag) {
         double units = point.type().isSensor() ? value / 1000.0 / point.kvPerUnit() : 0;
         int element = switch (point.type()) {
-            case DOUBLE -> encodeDoublePoint(value);
+            case DOUBLE -> encodeDoublePoint(value, false);
+            case DOUBLE_INVERTED -> encodeDoublePoint(value, true);
+            // The low bit of a double point is its open contact, and of an inverted one its closed contact.
+            case SINGLE_PAIR -> encodeDoublePoint(value, address == point.address()) & (INVALID | 1);
             case SINGLE -> encodeSinglePoint(value, SWITCH_STATE_CLOSED_VALUE);
             case SINGLE_INVERTED -> encodeSinglePoint(value, SWITCH_STATE_OPEN_VALUE);
             case FLOAT -> Float.floatToIntBits((float) units);
             case SCALED -> Math.clamp(Math.round(units), 0, Short.MAX_VALUE);
             case NORMALIZED -> Math.clamp(Math.round(units * InformationObject.NORMALIZED_RANGE), 0, Short.MAX_VALUE);
-            default -> throw new IllegalArgumentException("point '" + point.point() + "' is not a switch or sensor");
+            case OVERFLOW, PASS_THROUGH ->
+                throw new IllegalArgumentException("point '" + point.point() + "' is not a switch or sensor");
         };
-        return new InformationObject(point.address(), element, value < 0 ? INVALID : 0, timeTag);
+        return new InformationObject(address, element, value < 0 ? INVALID : 0, timeTag);
     }
 
-    private static int encodeDoublePoint(int value) {
+    private static int encodeDoublePoint(int value, boolean isInverted) {
         return switch (value) {
-            case SWITCH_STATE_OPEN_VALUE -> InformationObject.DOUBLE_OFF;
-            case SWITCH_STATE_CLOSED_VALUE -> InformationObject.DOUBLE_ON;
+            case SWITCH_STATE_OPEN_VALUE, SWITCH_STATE_CLOSED_VALUE ->
+                (value == SWITCH_STATE_OPEN_VALUE) == isInverted
+                        ? InformationObject.DOUBLE_ON
+                        : InformationObject.DOUBLE_OFF;
             case SWITCH_STATE_INTERMEDIATE_VALUE -> InformationObject.DOUBLE_INTERMEDIATE;
             case SWITCH_STATE_FAULTY_VALUE -> InformationObject.DOUBLE_INDETERMINATE;
             default -> INVALID;

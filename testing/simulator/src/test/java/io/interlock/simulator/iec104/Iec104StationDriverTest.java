@@ -33,6 +33,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,11 +69,13 @@ class Iec104StationDriverTest implements ConnectionHandler {
                 environment,
                 List.of("A"),
                 station -> driver = new Iec104StationDriver(
-                        station, process.createNetwork(identity), "field:2404", addresses, () -> NOW));
+                        station, process.createNetwork(identity), "field:2404", addresses, Set.of(), () -> NOW));
         runForMs(100);
         process.createNetwork(new Identity(Identity.Role.GATEWAY, "g1"))
                 .connect(process, "field:2404", identity, LinkLayer.FRAMING, this);
         runForMs(100);
+        assertThat(received).extracting(Asdu::type).containsExactly(AsduType.M_SP_TB_1);
+        received.clear();
     }
 
     @Test

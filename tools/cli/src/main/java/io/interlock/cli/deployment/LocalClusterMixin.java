@@ -3,6 +3,8 @@ package io.interlock.cli.deployment;
 import io.interlock.core.InvalidInputException;
 import io.interlock.deployment.LocalClusterOptions;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,6 +28,13 @@ public final class LocalClusterMixin {
             description = "Stations that speak IEC 60870-5-104. Default: 0.")
     String iec104Stations = "0";
 
+    @Option(
+            names = "--iec104-behavior",
+            paramLabel = "[STATION=]NAME",
+            split = ",",
+            description = "Makes simulated IEC 104 stations imitate a real RTU, for example HIDDEN_TRAVEL, or mixed.")
+    List<String> iec104Behaviors = new ArrayList<>();
+
     @Option(names = "--https", description = "Serve the API over HTTPS. Cluster links always use TLS.")
     boolean isHttps;
 
@@ -42,6 +51,7 @@ public final class LocalClusterMixin {
                 .withStationsPerProcess(deploymentOptions.stationsPerProcess)
                 .withIec104Stations(
                         iec104Stations.equalsIgnoreCase("all") ? Integer.MAX_VALUE : Integer.parseInt(iec104Stations))
+                .withIec104Behaviors(iec104Behaviors)
                 .withHttps(isHttps);
     }
 }

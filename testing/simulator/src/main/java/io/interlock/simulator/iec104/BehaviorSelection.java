@@ -1,0 +1,82 @@
+package io.interlock.simulator.iec104;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.protocol.codec.CsvTable;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Assigns {@link OutstationBehavior}s to simulated stations.
+ *
+ * @param items each {@code NAME} for all stations, or {@code STATION=NAME}; the name {@value #MIXED} gives each station
+ *     another combination
+ */
+public record BehaviorSelection(List<String> items) {
+    public static final String MIXED = "mixed";
+    public static final BehaviorSelection NONE = new BehaviorSelection(List.of());
+
+    private static final EnumSet<OutstationBehavior> COMMAND_BEHAVIORS = EnumSet.of(
+            OutstationBehavior.OPERATE_ON_SELECT,
+            OutstationBehavior.IGNORED_SELECTS,
+            OutstationBehavior.UNTAGGED_COMMANDS,
+            OutstationBehavior.DIRECT_EXECUTE,
+            OutstationBehavior.PULSE_QUALIFIER,
+            OutstationBehavior.NO_EXECUTE_CONFIRMATION,
+            OutstationBehavior.NO_COMMAND_TERMINATION,
+            OutstationBehavior.UNSET_CLOCK);
+
+    public BehaviorSelection {
+        items.forEach(item -> parseName(item, 0));
+    }
+
+    /** Returns at most one behavior of commands and one other. Successive indices cover every such pair. */
+    public static Set<OutstationBehavior> mixBehaviors(int index) {
+        Set<OutstationBehavior> behaviors = EnumSet.noneOf(OutstationBehavior.class);
+        for (Set<OutstationBehavior> group : List.of(COMMAND_BEHAVIORS, EnumSet.complementOf(COMMAND_BEHAVIORS))) {
+            group.stream().skip(index % (group.size() + 1)).findFirst().ifPresent(behaviors::add);
+        }
+        return behaviors;
+    }
+
+    public Set<OutstationBehavior> getBehaviors(String stationId, int stationIndex) {
+        Set<OutstationBehavior> behaviors = EnumSet.noneOf(OutstationBehavior.class);
+        for (String item : items) {
+            if (parseStation(item).map(stationId::equals).orElse(true)) {
+                behaviors.addAll(parseName(item, stationIndex));
+            }
+        }
+        return behaviors;
+    }
+
+    /** Throws {@link InvalidInputException} if an item names a station that is not in {@code stationIds}. */
+    public void checkStations(Collection<String> stationIds) {
+        for (String item : items) {
+            if (!parseStation(item).map(stationIds::contains).orElse(true)) {
+                throw new InvalidInputException(
+                        "the IEC 104 behavior \"" + item + "\" does not name a simulated IEC 104 station");
+            }
+        }
+    }
+
+    private static Optional<String> parseStation(String item) {
+        return item.contains("=") ? Optional.of(item.substring(0, item.lastIndexOf('='))) : Optional.empty();
+    }
+
+    private static Set<OutstationBehavior> parseName(String item, int stationIndex) {
+        String name = CsvTable.normalizeName(item.substring(item.lastIndexOf('=') + 1));
+        if (name.equals(MIXED)) {
+            return mixBehaviors(stationIndex);
+        }
+        for (OutstationBehavior behavior : OutstationBehavior.values()) {
+            if (CsvTable.normalizeName(behavior.name()).equals(name)) {
+                return Set.of(behavior);
+            }
+        }
+        throw new InvalidInputException("the IEC 104 behavior \"" + item + "\" is unknown, expected " + MIXED
+                + " or one of " + Arrays.toString(OutstationBehavior.values()));
+    }
+}

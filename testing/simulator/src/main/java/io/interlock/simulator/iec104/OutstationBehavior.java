@@ -1,0 +1,102 @@
+package io.interlock.simulator.iec104;
+
+import io.interlock.iec104.pointlist.CommandType;
+import io.interlock.iec104.pointlist.PointList;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
+import io.interlock.iec104.pointlist.PointList.StationAddresses;
+import io.interlock.iec104.pointlist.PointType;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** A way in which real outstations differ from the default simulated one, with the gateway settings that it needs. */
+public enum OutstationBehavior {
+    /** Starts the drive on the select, and rejects the execute as busy. */
+    OPERATE_ON_SELECT,
+    /** Reports the previous position for up to 15 s of travel, and terminates the command negatively after 200 ms. */
+    HIDDEN_TRAVEL,
+    /** Replies with the previous value for 700 ms after an event. */
+    CACHED_REPLIES,
+    /** Ignores every fourth select. */
+    IGNORED_SELECTS,
+    /** STARTDT stops data transfer on every other connection, which is closed when it sends its next I-frame. */
+    SINGLE_ACTIVE_CONNECTION,
+    UNTAGGED_COMMANDS,
+    DIRECT_EXECUTE,
+    /** Accepts only commands with the qualifier "short pulse". */
+    PULSE_QUALIFIER,
+    NO_EXECUTE_CONFIRMATION,
+    NO_COMMAND_TERMINATION,
+    NO_POLL_CONFIRMATION,
+    NO_POLL_TERMINATION,
+    /** Rejects every third interrogation of each connection. */
+    BUSY_POLLS,
+    /** Answers the interrogations of all connections together, every 800 ms. */
+    BATCHED_REPLIES,
+    TLS_1_2,
+    /** Numbers the first I-frame of a connection 1. */
+    FIRST_FRAME_1,
+    /** Sends voltages of good quality as type 21. */
+    TYPE_21,
+    /** Has two common addresses, paired single points, and inverted double points and commands. */
+    MIXED_POINT_TYPES,
+    /** Omits voltages from interrogation replies, but answers reads. */
+    READ_ONLY_VOLTAGES,
+    /** Discards time-tagged commands until its clock has been set. */
+    UNSET_CLOCK,
+    /** Has a line of 9.6 kbit/s, sends only changes, and has 1,300 unlisted points outside interrogation group 1. */
+    SLOW_LINK;
+
+    /** Returns the station settings with which a gateway can operate an outstation that has {@code behaviors}. */
+    public static Map<String, Object> getGatewaySettings(Set<OutstationBehavior> behaviors) {
+        Map<String, Object> settings = new TreeMap<>();
+        behaviors.forEach(behavior -> settings.putAll(behavior.getRequiredSettings()));
+        return settings;
+    }
+
+    /** Returns the generated addresses of {@code station} as an outstation with {@code behaviors} has them. */
+    public static StationAddresses adaptAddresses(StationAddresses station, Set<OutstationBehavior> behaviors) {
+        return new StationAddresses(
+                station.station(),
+                station.points().stream()
+                        .map(point -> adaptPoint(point, behaviors))
+                        .toList());
+    }
+
+    private static PointAddress adaptPoint(PointAddress point, Set<OutstationBehavior> behaviors) {
+        if (point.type().isSensor() && behaviors.contains(TYPE_21)) {
+            return PointAddress.createMonitored(
+                    point.point(), PointType.NORMALIZED, point.commonAddress(), point.address(), 1000);
+        }
+        if (!point.type().isSwitch() || !behaviors.contains(MIXED_POINT_TYPES)) {
+            return point;
+        }
+        boolean isPair = point.address() % 2 == 0;
+        return new PointAddress(
+                point.point(),
+                isPair ? PointType.SINGLE_PAIR : PointType.DOUBLE_INVERTED,
+                point.commonAddress() + (isPair ? 1 : 0),
+                point.address(),
+                isPair ? 300_000 + point.address() : PointList.NO_ADDRESS,
+                0,
+                isPair ? CommandType.SINGLE : CommandType.DOUBLE_INVERTED,
+                point.commandAddress(),
+                point.synchronizeAddress());
+    }
+
+    private Map<String, Object> getRequiredSettings() {
+        return switch (this) {
+            case SINGLE_ACTIVE_CONNECTION -> Map.of("singleActiveConnection", true);
+            case UNTAGGED_COMMANDS -> Map.of("commandTimeTags", false);
+            case DIRECT_EXECUTE -> Map.of("directExecute", true);
+            case PULSE_QUALIFIER -> Map.of("commandQualifier", 1);
+            case NO_POLL_TERMINATION -> Map.of("interrogationTermination", false);
+            case TLS_1_2 -> Map.of("minTlsVersion", "1.2");
+            case READ_ONLY_VOLTAGES -> Map.of("readMissingPoints", true);
+            case UNSET_CLOCK -> Map.of("clockSyncIntervalSeconds", 60);
+            case SLOW_LINK ->
+                Map.of("singleActiveConnection", true, "interrogationGroup", 1, "interrogationIntervalMs", 900);
+            default -> Map.of();
+        };
+    }
+}

@@ -1,0 +1,31 @@
+package io.interlock.simulator.iec104;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.transport.EventLoop;
+
+/** One direction of a 9.6 kbit/s line that all connections of a station share. Each frame is one TCP segment. */
+final class SerialLine {
+    private static final int BITS_PER_SECOND = 9600;
+
+    /** The IP and TCP headers, and the start and length octets. */
+    private static final int HEADER_BYTES = 42;
+
+    private static final int TLS_RECORD_BYTES = 22;
+
+    private final EventLoop loop;
+    private long idleAtNs;
+
+    SerialLine(EventLoop loop) {
+        this.loop = loop;
+        idleAtNs = loop.getMonotonicTimeNs();
+    }
+
+    /** Runs {@code delivery} when {@code frame} and all earlier ones have been transmitted. */
+    void transmitFrame(byte[] frame, Runnable delivery) {
+        long nowNs = loop.getMonotonicTimeNs();
+        long bitCount = (long) Byte.SIZE * (frame.length + HEADER_BYTES + TLS_RECORD_BYTES);
+        idleAtNs = Math.max(idleAtNs, nowNs) + SECONDS.toNanos(bitCount) / BITS_PER_SECOND;
+        loop.schedule(idleAtNs - nowNs, delivery);
+    }
+}
