@@ -2,7 +2,6 @@ package io.interlock.gateway;
 
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.StationDriver;
-import io.interlock.gateway.iec104.ConnectionListener;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Iec104Driver;
 import io.interlock.gateway.metrics.GatewayMetrics;
@@ -61,7 +60,7 @@ public final class Gateway implements AutoCloseable {
                 metrics,
                 tuning.getMaxStationUpdatesPerSecond(),
                 openSessions);
-        for (StationDriver driver : createDrivers(configuration, environment)) {
+        for (StationDriver driver : createDrivers(configuration, environment, uplink)) {
             components.add(driver.start(context));
         }
         uplinkLoop.execute(
@@ -84,19 +83,25 @@ public final class Gateway implements AutoCloseable {
                         new SimpleMeterRegistry()));
     }
 
-    private static List<StationDriver> createDrivers(GatewayConfiguration configuration, Environment environment) {
+    private List<StationDriver> createDrivers(
+            GatewayConfiguration configuration, Environment environment, Uplink uplink) {
         GatewayConfiguration.Tuning tuning = configuration.getTuning();
         List<StationDriver> drivers = new ArrayList<>();
         drivers.add(new StationLinkDriver(
                 environment.network(), configuration.stationAddress(), tuning.getProbeIntervalNs()));
         if (configuration.iec104() != null) {
-            drivers.add(createIec104Driver(configuration.iec104(), tuning, environment));
+            drivers.add(createIec104Driver(configuration.iec104(), tuning, environment, uplink));
         }
         return drivers;
     }
 
-    private static StationDriver createIec104Driver(
-            Iec104Configuration configuration, GatewayConfiguration.Tuning tuning, Environment environment) {
+    private StationDriver createIec104Driver(
+            Iec104Configuration configuration,
+            GatewayConfiguration.Tuning tuning,
+            Environment environment,
+            Uplink uplink) {
+        ConnectionListeners listeners = new ConnectionListeners(configuration, environment, uplink);
+        components.add(listeners);
         return new Iec104Driver(
                 configuration.loadOutstations(environment.network()::resolveAddress),
                 environment.network(),
@@ -104,7 +109,7 @@ public final class Gateway implements AutoCloseable {
                 tuning.getInterrogationIntervalNs(),
                 environment.random(),
                 environment.wallClock(),
-                (outstation, context, loop) -> new ConnectionListener() {});
+                listeners);
     }
 
     @Override

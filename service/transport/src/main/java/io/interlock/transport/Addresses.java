@@ -1,9 +1,11 @@
 package io.interlock.transport;
 
+import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -42,5 +44,10 @@ public final class Addresses {
         } catch (UnknownHostException e) {
             return false;
         }
+    }
+
+    /** Parses an IPv4 or IPv6 address. Does no name lookup. */
+    public static Optional<InetAddress> parseIpLiteral(String text) {
+        return Optional.ofNullable(NetUtil.createInetAddressFromIpAddressString(text));
     }
 }

@@ -4,12 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.gateway.iec104.ConfiguredStation;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.iec104.pointlist.PointList;
-import io.interlock.iec104.pointlist.PointListCsv;
 import io.interlock.protocol.codec.Json;
+import io.interlock.transport.NettyNetwork;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +23,17 @@ public record ExternalStations(ObjectNode content, PointList pointList) {
     /** Reads and validates {@code file} and its point list. */
     static ExternalStations readFile(Path file, ModelDefinition model) {
         var configuration = Json.read(file, Iec104Configuration.class);
-        PointList allRows = PointListCsv.readFile(configuration.pointList());
+        List<ConfiguredStation> stations =
+                configuration.loadOutstations(NettyNetwork.createPlain()::resolveAddress).stream()
+                        .flatMap(outstation -> outstation.stations().stream())
+                        .toList();
         PointList pointList = new PointList(new LinkedHashMap<>());
-        for (var station : configuration.stations()) {
-            String id = station.station();
+        for (ConfiguredStation station : stations) {
+            String id = station.getId();
             if (model.stations().stream().noneMatch(modeled -> modeled.id().equals(id))) {
                 throw new InvalidInputException(file + ": station '" + id + "' is not in the model");
             }
-            pointList.stations().put(id, allRows.getStation(id));
+            pointList.stations().put(id, new PointList.StationAddresses(id, station.points()));
         }
         return new ExternalStations(Json.read(file, ObjectNode.class), pointList);
     }

@@ -125,6 +125,9 @@ final class Iec104Wiring {
     }
 
     private void completeSettings(String stationId, ObjectNode settings, Iec104Options options) {
+        if (!settings.hasNonNull("requireVerified")) {
+            settings.put("requireVerified", false);
+        }
         if (options.isShadow() && options.appliesTo(stationId)) {
             settings.put("shadow", true);
         }

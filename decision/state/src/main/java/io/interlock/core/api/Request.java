@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Request.Command.class, name = "command"),
     @JsonSubTypes.Type(value = Request.Dispatch.class, name = "dispatch"),
+    @JsonSubTypes.Type(value = Request.ProxyCommand.class, name = "proxyCommand"),
     @JsonSubTypes.Type(value = Request.CancelPermit.class, name = "cancelPermit"),
     @JsonSubTypes.Type(value = Request.ReleasePermit.class, name = "releasePermit"),
     @JsonSubTypes.Type(value = Request.RequestOverride.class, name = "requestOverride"),
@@ -44,6 +45,32 @@ public sealed interface Request {
 
     /** Uses a permit. Yields a {@link Decision}. */
     record Dispatch(String requestId, String permitId) implements Request {}
+
+    /**
+     * A select or execute that a gateway's SCADA proxy received. Yields a {@link Decision}.
+     *
+     * @param permitId the permit that an execute dispatches, or null for a select or a direct execute
+     * @param stationEpoch the proxy's connection to the station; no other may deliver the command
+     * @param deadlineStationClockMs the end of the delivery window that began when the proxy received the command
+     */
+    @SinceLevel(2)
+    record ProxyCommand(
+            String requestId,
+            String device,
+            Action action,
+            boolean synchronize,
+            boolean dispatch,
+            @Nullable String permitId,
+            long stationEpoch,
+            long deadlineStationClockMs)
+            implements Request {
+        /** Returns the request of the API that has the same meaning. */
+        public Request toApiRequest(@Nullable String overrideId) {
+            return permitId != null
+                    ? new Dispatch(requestId, permitId)
+                    : new Command(requestId, device, action, synchronize, overrideId, dispatch);
+        }
+    }
 
     /** Cancels an ISSUED permit. Yields the {@link Permit}. */
     record CancelPermit(@Nullable String requestId, String permitId) implements Request {}

@@ -1,5 +1,6 @@
 package io.interlock.core.api;
 
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.Action;
 import io.interlock.core.rules.Reason;
 import java.util.List;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Two users' consent to one command in spite of the OVERRIDABLE {@code reasons} of a refused decision.
  *
  * @param permitId the permit that consumed it
+ * @param refusedUser the user of the refused decision; if that is a SCADA proxy, its next matching command
+ *     consumes the override
  */
 public record RuleOverride(
         String id,
@@ -23,7 +26,8 @@ public record RuleOverride(
         String requestedBy,
         @Nullable String approvedBy,
         long expiresAtLogTimeMs,
-        @Nullable String permitId)
+        @Nullable String permitId,
+        @SinceLevel(value = 2, omittable = true) @Nullable String refusedUser)
         implements Resource {
     public static final long LIFETIME_MS = 300_000;
 
@@ -62,6 +66,7 @@ public record RuleOverride(
                 requestedBy,
                 approver,
                 expiresAtLogTimeMs,
-                newPermitId);
+                newPermitId,
+                refusedUser);
     }
 }

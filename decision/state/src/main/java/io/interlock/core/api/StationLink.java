@@ -1,5 +1,6 @@
 package io.interlock.core.api;
 
+import io.interlock.core.format.SinceLevel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param ageMs the log time since the readings were last proven true, or null without such a proof
  * @param gateways the gateways that have a link to the station
  * @param pendingDevices the devices that the station is moving without an outstanding permit, as after a restore
+ * @param activeGateway the gateway whose IEC 104 connection provides the readings and sends the commands
  */
 public record StationLink(
-        String station, Status status, @Nullable Long ageMs, List<String> gateways, List<String> pendingDevices)
+        String station,
+        Status status,
+        @Nullable Long ageMs,
+        List<String> gateways,
+        List<String> pendingDevices,
+        @SinceLevel(2) @Nullable String activeGateway)
         implements Resource {
     public static final long MAX_AGE_MS = 2_000;
 

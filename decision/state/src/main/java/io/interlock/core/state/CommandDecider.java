@@ -33,6 +33,8 @@ import io.interlock.core.topology.Preview;
 import io.interlock.core.topology.SectionSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides commands and dispatches. */
@@ -48,10 +50,17 @@ final class CommandDecider {
     private final InterlockState state;
     private final GridModel model;
     private final SafetyChecker checker;
+    private final Function<Command, List<Reason>> precondition;
     private final List<String> notes = new ArrayList<>();
 
     /** Creates a decider for one decision. */
     CommandDecider(DecisionContext context) {
+        this(context, command -> List.of());
+    }
+
+    /** Creates a decider that also refuses a command for which {@code precondition} returns reasons. */
+    CommandDecider(DecisionContext context, Function<Command, List<Reason>> precondition) {
+        this.precondition = precondition;
         this.context = context;
         state = context.state();
         model = state.getModel();
@@ -85,6 +94,8 @@ final class CommandDecider {
         List<Reason> overriddenReasons = override == null ? List.of() : override.reasons();
         Verdict verdict = checker.checkCommand(command);
         List<Reason> reasons = applyOverride(verdict, overriddenReasons);
+        reasons = Stream.concat(precondition.apply(command).stream(), reasons.stream())
+                .toList();
         if (reasons.isEmpty() && request.dispatch()) {
             reasons = checkDeliverability(command);
         }
@@ -136,6 +147,7 @@ final class CommandDecider {
         List<Reason> reasons = new ArrayList<>(checkSectionVersions(tracked.record(), command));
         reasons.addAll(
                 applyOverride(checker.recheckPermit(permit), tracked.record().overriddenReasons()));
+        reasons.addAll(precondition.apply(command));
         if (reasons.isEmpty()) {
             reasons.addAll(checkDeliverability(command));
         }

@@ -55,7 +55,10 @@ public final class DecisionVerifier {
             return subject + " ignores a staleness or expiry that was due at log time " + entry.logTimeMs();
         }
         Submission submission = logged.receipt().submission();
-        if (submission.request() instanceof Request.Dispatch dispatch
+        Request request = submission.request() instanceof Request.ProxyCommand command
+                ? command.toApiRequest(null)
+                : submission.request();
+        if (request instanceof Request.Dispatch dispatch
                 && predecessor.findOutstandingPermit(dispatch.permitId()) == null) {
             return decision.outcome() == Outcome.REFUSED && logged.permit() == null
                     ? null

@@ -63,6 +63,10 @@ final class EntryApplier {
             state.supervision.finishTransaction(state.getTables(), modelChanged, this::createAlarmId, transaction);
         }
         Receipt receipt = content instanceof EntryContent.Answer answer ? answer.receipt() : null;
+        if (state.isBootstrapped() && transaction.getFormatLevel() >= 2) {
+            state.proxyTable.applyEvents(
+                    transaction, receipt == null ? null : receipt.submission().request(), state.getModel());
+        }
         return new Effects(true, receipt, transaction.getEvents(), fieldCommands, proposedModel, modelChanged);
     }
 

@@ -25,6 +25,7 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.ProxyTable;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.TimedTable;
 import io.interlock.core.state.table.TrackedPermit;
@@ -46,6 +47,7 @@ public final class InterlockState {
     TimedTable<Proposal> proposals = new TimedTable<>(
             proposal -> proposal.change().id(), proposal -> proposal.change().expiresAtLogTimeMs());
     Supervision supervision = Supervision.createEmpty();
+    ProxyTable proxyTable = new ProxyTable(List.of(), List.of());
     UserDirectory users = UserDirectory.EMPTY;
     RuleModes ruleModes = RuleModes.DEFAULTS;
     long incarnation;
@@ -71,6 +73,7 @@ public final class InterlockState {
         state.incarnation = snapshot.incarnation();
         state.formatLevel = requireNonNullElse(snapshot.formatLevel(), FormatLevel.OLDEST);
         state.ruleModes = snapshot.ruleModes();
+        state.proxyTable = new ProxyTable(snapshot.proxySelections(), snapshot.recentDispatches());
         state.users = new UserDirectory(snapshot.users(), snapshot.credentials());
         snapshot.overrides().forEach(state.overrides::putValue);
         snapshot.proposals().forEach(state.proposals::putValue);
@@ -98,7 +101,9 @@ public final class InterlockState {
                 proposals.getValues(),
                 tables == null ? null : tables.createSnapshot(),
                 formatLevel == FormatLevel.OLDEST ? null : formatLevel,
-                formatLevel < Supervision.FORMAT_LEVEL ? null : supervision.createSnapshot());
+                formatLevel < Supervision.FORMAT_LEVEL ? null : supervision.createSnapshot(),
+                proxyTable.getSelections(),
+                proxyTable.getRecentDispatches());
         return FormatConverter.convertToLevel(snapshot, formatLevel);
     }
 
@@ -111,6 +116,7 @@ public final class InterlockState {
         copy.formatLevel = formatLevel;
         copy.ruleModes = ruleModes;
         copy.users = users;
+        copy.proxyTable = proxyTable.copy();
         copy.supervision = supervision.copy();
         copy.overrides = overrides.copy();
         copy.proposals = proposals.copy();
@@ -132,6 +138,7 @@ public final class InterlockState {
         term = entry.term();
         if (tables != null && entry.content() instanceof EntryContent.NewTerm newTerm && newTerm.hasJumped()) {
             tables.stations().excludeJump(Math.max(0, entry.logTimeMs() - logTimeMs));
+            proxyTable.excludeJump(Math.max(0, entry.logTimeMs() - logTimeMs));
         }
         logTimeMs = Math.max(logTimeMs, entry.logTimeMs());
         return new EntryApplier(this, new Transaction(version, logTimeMs, entry.wallTimeMs(), formatLevel))
@@ -235,6 +242,11 @@ public final class InterlockState {
         return getTables().permits().getPermitsInField().stream()
                 .map(tracked -> tracked.getDelivery().command())
                 .toList();
+    }
+
+    /** Returns the ISSUED permits of the SCADA proxies. */
+    public List<ProxyTable.Selection> getProxySelections() {
+        return proxyTable.getSelections();
     }
 
     /** Returns the REQUESTED and APPROVED overrides. */

@@ -62,7 +62,8 @@ final class OverrideDecider {
                 user.name(),
                 null,
                 context.logTimeMs() + RuleOverride.LIFETIME_MS,
-                null);
+                null,
+                decision.user());
     }
 
     RuleOverride approveOverride(User user, Request.ApproveOverride request) {

@@ -46,6 +46,7 @@ final class RequestRouter {
         return switch (submission.request()) {
             case Request.Command request -> new CommandDecider(context).decideCommand(user, request);
             case Request.Dispatch request -> new CommandDecider(context).decideDispatch(user, request);
+            case Request.ProxyCommand request -> new ProxyDecider(context, user).decideCommand(request);
             case Request.CancelPermit request -> toAnswer.apply(new PermitDecider(context).cancelPermit(user, request));
             case Request.ReleasePermit request ->
                 toAnswer.apply(new PermitDecider(context).releasePermit(user, request));

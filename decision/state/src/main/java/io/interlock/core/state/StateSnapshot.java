@@ -6,6 +6,7 @@ import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.ProxyTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,4 +28,6 @@ public record StateSnapshot(
         List<Proposal> proposals,
         NetworkTables.@Nullable Snapshot network,
         @SinceLevel(2) @Nullable Integer formatLevel,
-        @SinceLevel(2) Supervision.@Nullable Snapshot supervision) {}
+        @SinceLevel(2) Supervision.@Nullable Snapshot supervision,
+        @SinceLevel(2) List<ProxyTable.Selection> proxySelections,
+        @SinceLevel(2) List<ProxyTable.RecentDispatch> recentDispatches) {}

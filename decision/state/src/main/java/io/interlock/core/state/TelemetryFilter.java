@@ -39,6 +39,7 @@ final class TelemetryFilter {
     private final Set<String> snapshotRequests = new LinkedHashSet<>();
     private final List<StationReport> acceptedReports = new ArrayList<>();
     private final BitSet acceptedStations = new BitSet();
+    private Set<String> followedStations = Set.of();
 
     /** Creates a filter for one batch. {@code sink} must apply each entry to {@code state} before it returns. */
     TelemetryFilter(
@@ -58,6 +59,7 @@ final class TelemetryFilter {
     }
 
     TelemetryResult filterBatch(TelemetryBatch batch) {
+        followedStations = batch.followedStations();
         for (StationReport report : batch.reports()) {
             int station = stationIds.findIndex(report.station());
             if (station == IdIndex.ABSENT) {
@@ -170,9 +172,18 @@ final class TelemetryFilter {
 
     private void emitEntry(List<String> linksUp, List<String> linksDown) {
         if (!acceptedReports.isEmpty() || !linksUp.isEmpty() || !linksDown.isEmpty()) {
-            sink.accept(new EntryContent.Telemetry(gateway, List.copyOf(acceptedReports), linksUp, linksDown));
+            sink.accept(new EntryContent.Telemetry(
+                    gateway, List.copyOf(acceptedReports), linksUp, linksDown, listActivatedStations()));
             acceptedReports.clear();
             acceptedStations.clear();
         }
+    }
+
+    private List<String> listActivatedStations() {
+        return acceptedStations.stream()
+                .filter(station -> followedStations.contains(stationIds.getId(station))
+                        && !gateway.equals(stations.getStream(station).activeGateway()))
+                .mapToObj(stationIds::getId)
+                .toList();
     }
 }

@@ -15,4 +15,9 @@ public record FieldCommand(
         Action action,
         boolean synchronize,
         long stationEpoch,
-        long deadlineStationClockMs) {}
+        long deadlineStationClockMs) {
+    public FieldCommand withDeadline(long newDeadlineMs) {
+        return new FieldCommand(
+                permitId, incarnation, station, device, action, synchronize, stationEpoch, newDeadlineMs);
+    }
+}

@@ -6,6 +6,8 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.link.LinkParameters;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointListCsv;
+import io.interlock.transport.Addresses;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,7 +44,24 @@ public record Iec104Configuration(
      * @param user the account that requests permits for the SCADA
      * @param allowedClients the IP addresses from which the SCADA may connect
      */
-    public record Proxy(String user, List<String> allowedClients, boolean plaintext) {}
+    public record Proxy(String user, List<String> allowedClients, boolean plaintext) {
+        public Proxy {
+            if (user.isBlank() || allowedClients.isEmpty()) {
+                throw new InvalidInputException("proxy needs a user and at least one address in allowedClients");
+            }
+            allowedClients.forEach(Proxy::parseClient);
+        }
+
+        public boolean isClientAllowed(InetAddress address) {
+            return allowedClients.stream().map(Proxy::parseClient).anyMatch(address::equals);
+        }
+
+        private static InetAddress parseClient(String client) {
+            return Addresses.parseIpLiteral(client)
+                    .orElseThrow(() ->
+                            new InvalidInputException("allowedClients has '" + client + "', expected an IP address"));
+        }
+    }
 
     /**
      * Reads the point list, and groups the stations by the socket that their addresses name.

@@ -136,6 +136,11 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
+    public int getUnacknowledgedCount() {
+        return link.getUnacknowledgedCount();
+    }
+
+    @Override
     public void relayAsdu(byte[] asdu) {
         runIfOpen(() -> link.sendAsdu(asdu, loop.getMonotonicTimeNs()));
     }

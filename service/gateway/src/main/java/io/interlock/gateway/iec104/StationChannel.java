@@ -10,6 +10,9 @@ public interface StationChannel {
     /** Returns the clock of the command deadlines in this epoch. */
     long getStationClockMs();
 
+    /** Returns the number of sent ASDUs that occupy the window k. */
+    int getUnacknowledgedCount();
+
     void relayAsdu(byte[] asdu);
 
     /**

@@ -32,13 +32,13 @@ public record GatewayMetrics(
                 registerGauge(registry, "leader.connected", "1 while the gateway has a connection to a leader"));
     }
 
-    private static Counter registerCounter(MeterRegistry registry, String name, String description) {
+    static Counter registerCounter(MeterRegistry registry, String name, String description) {
         return Counter.builder("interlock.gateway." + name)
                 .description(description)
                 .register(registry);
     }
 
-    private static AtomicInteger registerGauge(MeterRegistry registry, String name, String description) {
+    static AtomicInteger registerGauge(MeterRegistry registry, String name, String description) {
         AtomicInteger value = new AtomicInteger();
         Gauge.builder("interlock.gateway." + name, value::get)
                 .description(description)

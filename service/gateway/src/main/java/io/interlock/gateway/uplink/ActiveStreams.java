@@ -12,6 +12,7 @@ import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ final class ActiveStreams {
     private final GatewayMetrics metrics;
     private final Map<String, ChangeStream> streamsByStation = new LinkedHashMap<>();
     private final Map<String, LinkState> changedLinks = new LinkedHashMap<>();
+    private final Set<String> standbyStations = new LinkedHashSet<>();
 
     ActiveStreams(StreamQueue queue, GatewayMetrics metrics) {
         this.queue = queue;
@@ -68,6 +70,7 @@ final class ActiveStreams {
 
     /** Marks every link and watermark as unsent, for a leader that has not received them. */
     void resendLinksAndWatermarks() {
+        standbyStations.forEach(this::reportLinkWithoutStream);
         for (ChangeStream stream : List.copyOf(streamsByStation.values())) {
             setLinkState(stream, true);
             stream.resendWatermark();
@@ -83,6 +86,12 @@ final class ActiveStreams {
             }
         }
         return changedStations;
+    }
+
+    void setStandby(String station, boolean isStandby) {
+        if (isStandby ? standbyStations.add(station) : standbyStations.remove(station)) {
+            reportLinkWithoutStream(station);
+        }
     }
 
     void requestSnapshot(String station) {
@@ -129,6 +138,14 @@ final class ActiveStreams {
         }
         changedLinks.put(
                 station, new LinkState(station, isUp, stream.getHeader().isPrivate()));
-        metrics.linkedStations().set(streamsByStation.size());
+        reportLinkWithoutStream(station);
+    }
+
+    /** Without a stream, a link is up only if it is a standby. */
+    private void reportLinkWithoutStream(String station) {
+        if (!streamsByStation.containsKey(station)) {
+            changedLinks.put(station, new LinkState(station, standbyStations.contains(station), false));
+        }
+        metrics.linkedStations().set(streamsByStation.size() + standbyStations.size());
     }
 }

@@ -35,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The gateway's side toward the replicas: it follows the leader, sends it batches until they commit, and takes commands. */
-public final class Uplink {
+public final class Uplink implements LeaderChannel {
     private static final Logger LOGGER = LoggerFactory.getLogger(Uplink.class);
     private static final int MAX_BATCH_ITEMS = 4096;
 
@@ -50,6 +50,8 @@ public final class Uplink {
     /** The catalog of a large model is built on demand and takes several megabytes. */
     private static final long CATALOG_TIMEOUT_NS = SECONDS.toNanos(30);
 
+    private static final long LEADERLESS_TIMEOUT_NS = SECONDS.toNanos(1);
+
     private final EventLoop loop;
     private final GatewayMetrics metrics;
     private final ActiveStreams streams;
@@ -57,6 +59,8 @@ public final class Uplink {
     private final BatchWindow window = new BatchWindow();
     private final List<ReplicaConnection> replicas = new ArrayList<>();
     private final List<Cancellable> tasks = new ArrayList<>();
+    private final List<Listener> listeners = new ArrayList<>();
+    private volatile long lastLeaderMessageNs;
     private volatile ClusterView cluster = ClusterView.INITIAL;
     private @Nullable Leader leader;
     private long lastFlushNs;
@@ -87,6 +91,7 @@ public final class Uplink {
 
     public Uplink(EventLoop loop, StreamQueue queue, GatewayMetrics metrics) {
         this.loop = loop;
+        lastLeaderMessageNs = loop.getMonotonicTimeNs();
         this.metrics = metrics;
         this.streams = new ActiveStreams(queue, metrics);
     }
@@ -117,6 +122,33 @@ public final class Uplink {
         return alarms;
     }
 
+    /** Call it before {@link #start}. */
+    public void addListener(Listener listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    @Override
+    public void sendToLeader(GatewayToReplica message) {
+        if (leader != null) {
+            leader.connection.sendMessage(message);
+        }
+    }
+
+    @Override
+    public void setStandby(String station, boolean isStandby) {
+        streams.setStandby(station, isStandby);
+    }
+
+    @Override
+    public boolean isLeaderless() {
+        return loop.getMonotonicTimeNs() - lastLeaderMessageNs > LEADERLESS_TIMEOUT_NS;
+    }
+
     void onMessage(ReplicaConnection replica, ReplicaToGateway message) {
         if (message instanceof LeaderHeartbeat heartbeat && (leader == null || leader.isSupersededBy(heartbeat))) {
             LOGGER.info("Replica {} is the leader of term {}", replica.getId(), heartbeat.term());
@@ -139,6 +171,7 @@ public final class Uplink {
             case SnapshotRequest request -> request.stations().forEach(streams::requestSnapshot);
             case ReplicaToGateway.ActiveAlarms active -> alarms.applyActiveAlarms(active);
             case DeliverCommand delivery -> streams.deliverCommand(delivery.command());
+            default -> listeners.forEach(listener -> listener.onMessage(message));
         }
     }
 
@@ -156,6 +189,7 @@ public final class Uplink {
         boolean isCatalogChanged = !heartbeat.catalogId().equals(sender.heartbeat.catalogId());
         sender.heartbeat = heartbeat;
         sender.lastHeartbeatNs = nowNs;
+        lastLeaderMessageNs = nowNs;
         // The link states that were sent at a lower level lack components, so they are sent again.
         boolean isUpgraded = sender.formatLevel != sender.connection.getFormatLevel();
         sender.formatLevel = sender.connection.getFormatLevel();
@@ -167,6 +201,7 @@ public final class Uplink {
     }
 
     private void synchronizeCatalog(Leader target) {
+        listeners.forEach(Listener::onNewLeader);
         lastProgressNs = loop.getMonotonicTimeNs();
         target.isAwaitingCatalog = !target.heartbeat.catalogId().equals(cluster.catalogId());
         if (target.isAwaitingCatalog) {

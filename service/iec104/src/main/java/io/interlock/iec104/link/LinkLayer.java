@@ -83,6 +83,10 @@ public final class LinkLayer {
         }
     }
 
+    public static boolean isStartRequest(byte[] frame) {
+        return frame.length == CONTROL_BYTES && readWord(frame, 0) == STARTDT_ACT;
+    }
+
     public boolean isStarted() {
         return state == TransferState.STARTED;
     }

@@ -3,6 +3,7 @@ package io.interlock.protocol.gateway;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Request;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.telemetry.StationReport;
 import java.util.List;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = GatewayToReplica.KeepAlive.class, name = "keepAlive"),
     @JsonSubTypes.Type(value = GatewayToReplica.CatalogRequest.class, name = "catalogRequest"),
+    @JsonSubTypes.Type(value = GatewayToReplica.ConnectionReport.class, name = "connectionReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.ProxyRequest.class, name = "proxyRequest"),
+    @JsonSubTypes.Type(value = GatewayToReplica.ProxyRelease.class, name = "proxyRelease"),
     @JsonSubTypes.Type(value = GatewayToReplica.AlarmReport.class, name = "alarmReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
 })
@@ -61,4 +65,16 @@ public sealed interface GatewayToReplica {
      *     two gateways of the station report different streams and the leader must follow one of them
      */
     record LinkState(String station, boolean isUp, boolean hasPrivateStream) {}
+
+    /** The single active connections whose phase changed. A new leader gets them all. */
+    @SinceLevel(2)
+    record ConnectionReport(List<ConnectionState> connections) implements GatewayToReplica {}
+
+    /** A command of the SCADA. The gateway sends it to each leader until it releases it. */
+    @SinceLevel(2)
+    record ProxyRequest(String user, Request.ProxyCommand command) implements GatewayToReplica {}
+
+    /** Ends the results of a {@link ProxyRequest}, and cancels its permit if that is still ISSUED. */
+    @SinceLevel(2)
+    record ProxyRelease(String requestId) implements GatewayToReplica {}
 }

@@ -3,16 +3,20 @@ package io.interlock.protocol.gateway;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.Alarm;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.telemetry.FieldCommand;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message from a replica to a gateway. A follower sends only {@link KeepAliveReply}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = ReplicaToGateway.KeepAliveReply.class, name = "keepAliveReply"),
     @JsonSubTypes.Type(value = ReplicaToGateway.LeaderHeartbeat.class, name = "leaderHeartbeat"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.Activation.class, name = "activation"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.ProxyResult.class, name = "proxyResult"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Catalog.class, name = "catalog"),
     @JsonSubTypes.Type(value = ReplicaToGateway.BatchCommitted.class, name = "batchCommitted"),
     @JsonSubTypes.Type(value = ReplicaToGateway.SnapshotRequest.class, name = "snapshotRequest"),
@@ -69,4 +73,25 @@ public sealed interface ReplicaToGateway {
 
     /** A sensor is live at {@code liveThresholdKv} or more. */
     record SensorThreshold(String sensor, double liveThresholdKv) {}
+
+    /**
+     * Makes the gateway start its standby connections to outstations, or tells it that another gateway is active.
+     *
+     * @param stations the first of each outstation's {@link ConnectionState#stations}
+     */
+    @SinceLevel(2)
+    record Activation(List<String> stations, boolean isActive) implements ReplicaToGateway {}
+
+    /**
+     * The committed decision on a {@link GatewayToReplica.ProxyRequest}, or a later state of its permit.
+     *
+     * @param permitState null if the command was refused or rejected
+     * @param rejection why the command was not decided, such as an account without authority
+     */
+    @SinceLevel(2)
+    record ProxyResult(
+            String requestId,
+            @Nullable String permitId,
+            @Nullable PermitState permitState,
+            @Nullable String rejection) implements ReplicaToGateway {}
 }

@@ -15,6 +15,9 @@ public final class RequestPriority {
      * outstanding permit can block an opening and makes later checks slower.
      */
     public static boolean isUrgent(Request request, GridModel model) {
+        if (request instanceof Request.ProxyCommand proxyCommand) {
+            return isUrgent(proxyCommand.toApiRequest(null), model);
+        }
         if (request instanceof Request.Command command && command.action() == Action.OPEN) {
             int point = model.getPoints().findIndex(command.device());
             return point != IdIndex.ABSENT

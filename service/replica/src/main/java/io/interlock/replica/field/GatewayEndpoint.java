@@ -9,6 +9,7 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
 import io.interlock.protocol.gateway.GatewayToReplica;
@@ -51,7 +52,16 @@ public final class GatewayEndpoint implements CommitListener {
     private long nextProblemLogNs;
     private long heartbeatsWithoutContact = ISOLATED_HEARTBEATS;
 
-    private record Leadership(Sequencer sequencer, CatalogProvider catalog, StreamSelector streams) {}
+    private record Leadership(
+            Sequencer sequencer,
+            CatalogProvider catalog,
+            StreamSelector streams,
+            ActiveGateways activeGateways,
+            ProxyRequests proxyRequests) {
+        Leadership withCatalog(CatalogProvider newCatalog) {
+            return new Leadership(sequencer, newCatalog, streams, activeGateways, proxyRequests);
+        }
+    }
 
     public GatewayEndpoint(ReplicaContext context) {
         this.context = context;
@@ -76,12 +86,15 @@ public final class GatewayEndpoint implements CommitListener {
 
     /** Announces the leader. An entry of its term must be committed. */
     public void startLeading(Sequencer sequencer) {
-        leadership = createLeadership(
+        leadership = new Leadership(
                 sequencer,
+                getCurrentCatalog(),
                 new StreamSelector(
                         station -> sequencer.getSpeculativeState().findEpochInUse(station),
                         station -> sequencer.getSpeculativeState().listLinkedGateways(station),
-                        this::requestSnapshot));
+                        this::requestSnapshot),
+                new ActiveGateways(context.getLoop(), sequencer, sessionByGateway),
+                new ProxyRequests(context, sequencer));
         initializeSessions(sessionByGateway.values());
     }
 
@@ -104,10 +117,11 @@ public final class GatewayEndpoint implements CommitListener {
             return;
         }
         if (effects.modelChanged()) {
-            leadership = createLeadership(leadership.sequencer(), leadership.streams());
+            leadership = leadership.withCatalog(getCurrentCatalog());
             sessionByGateway.values().forEach(this::sendHeartbeat);
         }
         sendCommands(effects.fieldCommands(), sessionByGateway.values());
+        leadership.proxyRequests().reportCommittedEvents(effects.events());
         if (effects.receipt() != null
                 && effects.receipt().reply() instanceof Alarm alarm
                 && alarm.state() == Alarm.State.CLEARED) {
@@ -134,6 +148,7 @@ public final class GatewayEndpoint implements CommitListener {
         GatewaySession replaced = sessionByGateway.put(session.getGatewayId(), session);
         if (replaced != null) {
             replaced.close("the gateway opened a new connection");
+            releaseProxyRequests(replaced);
         }
         initializeSessions(List.of(session));
     }
@@ -141,6 +156,7 @@ public final class GatewayEndpoint implements CommitListener {
     void removeSession(GatewaySession session) {
         if (sessionByGateway.remove(session.getGatewayId(), session)) {
             logLinkLoss(session.getGatewayId());
+            releaseProxyRequests(session);
         }
     }
 
@@ -154,11 +170,13 @@ public final class GatewayEndpoint implements CommitListener {
             handleAlarmReport(leadership.sequencer(), session, report);
         } else if (leadership != null && message instanceof ReportBatch batch) {
             handleBatch(leadership, session, batch, frameBytes);
+        } else if (leadership != null && message instanceof GatewayToReplica.ConnectionReport connectionReport) {
+            leadership.activeGateways().applyReport(session.getGatewayId(), connectionReport);
+        } else if (leadership != null && message instanceof GatewayToReplica.ProxyRequest request) {
+            leadership.proxyRequests().submitRequest(session, request);
+        } else if (leadership != null && message instanceof GatewayToReplica.ProxyRelease release) {
+            leadership.proxyRequests().releaseRequest(release.requestId());
         }
-    }
-
-    private Leadership createLeadership(Sequencer sequencer, StreamSelector streams) {
-        return new Leadership(sequencer, getCurrentCatalog(), streams);
     }
 
     private CatalogProvider getCurrentCatalog() {
@@ -175,12 +193,14 @@ public final class GatewayEndpoint implements CommitListener {
                 || !leader.catalog().describesModelOf(leader.sequencer().getSpeculativeState())) {
             return;
         }
+        List<StationReport> reports = leader.streams().selectReports(session.getGatewayId(), batch);
         TelemetryBatch telemetry = new TelemetryBatch(
                 session.getGatewayId(),
-                leader.streams().selectReports(session.getGatewayId(), batch),
+                reports,
                 listStations(batch, true),
                 listStations(batch, false),
-                batch.hasAllLinks());
+                batch.hasAllLinks(),
+                leader.streams().findFollowedStations(reports));
         long batchId = batch.batchId();
         session.addUncommittedBatch(frameBytes);
         TelemetryResult result =
@@ -234,9 +254,16 @@ public final class GatewayEndpoint implements CommitListener {
         }
     }
 
+    private void releaseProxyRequests(GatewaySession session) {
+        if (leadership != null) {
+            leadership.proxyRequests().releaseRequests(session);
+        }
+    }
+
     private void logLinkLoss(String gatewayId) {
         if (leadership != null) {
             leadership.streams().removeGateway(gatewayId);
+            leadership.activeGateways().removeGateway(gatewayId);
             leadership
                     .sequencer()
                     .submitTelemetry(new TelemetryBatch(gatewayId, List.of(), List.of(), List.of(), true), () -> {});
@@ -278,6 +305,12 @@ public final class GatewayEndpoint implements CommitListener {
 
     private void checkSessions() {
         heartbeatsWithoutContact++;
+        if (leadership != null) {
+            leadership.activeGateways().updateSelections();
+            if (!leadership.activeGateways().isAwaitingGateways()) {
+                leadership.proxyRequests().cancelAbandonedSelections();
+            }
+        }
         for (GatewaySession session : sessionByGateway.values()) {
             sendHeartbeat(session);
             if (session.countSilentInterval() > MAX_SILENT_HEARTBEATS) {

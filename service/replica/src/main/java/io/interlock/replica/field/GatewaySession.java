@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class GatewaySession implements ConnectionHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewaySession.class);
     private static final int MAX_UNCOMMITTED_BATCHES = 32;
+    private static final int MAX_RESPONSIVE_INTERVALS = 10;
     private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
 
     /** A gateway may use one part in this many of the state thread's time, after a burst. */
@@ -97,6 +98,11 @@ final class GatewaySession implements ConnectionHandler {
 
     String getGatewayId() {
         return gatewayId;
+    }
+
+    /** Returns false after the silence of two keep-alive intervals. */
+    boolean isResponsive() {
+        return silentIntervalCount <= MAX_RESPONSIVE_INTERVALS;
     }
 
     /** Counts one more interval, and returns the number of intervals since the last frame. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,14 @@ final class StreamSelector {
             new LinkedHashMap<>(selectionByStation).forEach(this::failOverIfUnlinked);
         }
         return reports;
+    }
+
+    /** Returns the stations of {@code selectedReports} that have separate streams. */
+    Set<String> findFollowedStations(List<StationReport> selectedReports) {
+        return selectedReports.stream()
+                .map(StationReport::station)
+                .filter(selectionByStation::containsKey)
+                .collect(Collectors.toSet());
     }
 
     void removeGateway(String gateway) {

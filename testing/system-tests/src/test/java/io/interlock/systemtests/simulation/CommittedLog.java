@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Assembles the one committed log from what all replicas learn, checks that they agree, and feeds the checkers. */
-final class CommittedLog implements LogObserver {
+public final class CommittedLog implements LogObserver {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommittedLog.class);
 
     private final SimulatedWorld world;
@@ -43,7 +43,7 @@ final class CommittedLog implements LogObserver {
         }
     }
 
-    CommittedLog(SimulatedWorld world, byte[] initialSnapshot, List<PromiseChecker> checkers) {
+    public CommittedLog(SimulatedWorld world, byte[] initialSnapshot, List<PromiseChecker> checkers) {
         this.world = world;
         this.checkers = checkers;
         rewindToSnapshot(initialSnapshot);
@@ -55,7 +55,7 @@ final class CommittedLog implements LogObserver {
         entryByPredecessor.clear();
     }
 
-    InterlockState getState() {
+    public InterlockState getState() {
         return state;
     }
 
@@ -71,7 +71,7 @@ final class CommittedLog implements LogObserver {
         return receiptByRequestId.get(requestId);
     }
 
-    <T extends Resource> List<T> listChanges(Class<T> type) {
+    public <T extends Resource> List<T> listChanges(Class<T> type) {
         return events.stream()
                 .map(Event::resource)
                 .filter(type::isInstance)

@@ -58,8 +58,17 @@ public sealed interface EntryContent {
     /** Starts a greater {@code incarnation}, and records that entries after the predecessor may have been lost. */
     record Restore(long incarnation, String description) implements EntryContent {}
 
-    /** The part of a gateway's batch that is new and valid. */
-    record Telemetry(String gateway, List<StationReport> reports, List<String> linksUp, List<String> linksDown)
+    /**
+     * The part of a gateway's batch that is new and valid.
+     *
+     * @param activatedStations the IEC 104 stations whose active gateway it becomes
+     */
+    record Telemetry(
+            String gateway,
+            List<StationReport> reports,
+            List<String> linksUp,
+            List<String> linksDown,
+            @SinceLevel(value = 2, omittable = true) List<String> activatedStations)
             implements EntryContent {}
 
     /** Alarms that the leader or a gateway raises or withdraws. */

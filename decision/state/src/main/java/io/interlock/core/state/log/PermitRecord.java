@@ -37,4 +37,18 @@ public record PermitRecord(
     public PermitRecord withAffectedSections(SectionSet sections) {
         return new PermitRecord(permit, sections, overriddenReasons, delivery);
     }
+
+    /** Returns this record with another deadline for its command, if it has one. */
+    public PermitRecord withDeadline(long deadlineStationClockMs) {
+        return delivery == null
+                ? this
+                : new PermitRecord(
+                        permit,
+                        affectedSections,
+                        overriddenReasons,
+                        new Delivery(
+                                delivery.command().withDeadline(deadlineStationClockMs),
+                                delivery.deadlineBoundMs(),
+                                delivery.operatingTimeMs()));
+    }
 }

@@ -2,6 +2,7 @@ package io.interlock.core.state.table;
 
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.StationLink.Status;
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.telemetry.StationReport.Watermark;
 import java.util.List;
 import java.util.Set;
@@ -22,8 +23,9 @@ public record StationStream(
         long lastDataMs,
         @Nullable Watermark watermark,
         List<String> gateways,
-        List<String> pendingDevices) {
-    static final StationStream INITIAL = new StationStream(Coverage.NONE, 0, 0, 0, null, List.of(), List.of());
+        List<String> pendingDevices,
+        @SinceLevel(2) @Nullable String activeGateway) {
+    static final StationStream INITIAL = new StationStream(Coverage.NONE, 0, 0, 0, null, List.of(), List.of(), null);
 
     /** What the applied reports cover. Only a snapshot leads to {@link #COMPLETE}. */
     public enum Coverage {
@@ -64,11 +66,17 @@ public record StationStream(
     }
 
     StationStream withCoverage(Coverage newCoverage) {
-        return new StationStream(newCoverage, epoch, sequence, lastDataMs, watermark, gateways, pendingDevices);
+        return new StationStream(
+                newCoverage, epoch, sequence, lastDataMs, watermark, gateways, pendingDevices, activeGateway);
     }
 
     StationStream withWatermark(Watermark newWatermark) {
-        return new StationStream(coverage, epoch, sequence, lastDataMs, newWatermark, gateways, pendingDevices);
+        return new StationStream(
+                coverage, epoch, sequence, lastDataMs, newWatermark, gateways, pendingDevices, activeGateway);
+    }
+
+    StationStream withActiveGateway(String gateway) {
+        return new StationStream(coverage, epoch, sequence, lastDataMs, watermark, gateways, pendingDevices, gateway);
     }
 
     StationStream withLink(String gateway, boolean isUp) {
@@ -80,6 +88,13 @@ public record StationStream(
         }
         Coverage newCoverage = linked.isEmpty() && isContiguous() ? Coverage.INTERRUPTED : coverage;
         return new StationStream(
-                newCoverage, epoch, sequence, lastDataMs, watermark, List.copyOf(linked), pendingDevices);
+                newCoverage,
+                epoch,
+                sequence,
+                lastDataMs,
+                watermark,
+                List.copyOf(linked),
+                pendingDevices,
+                isUp || !gateway.equals(activeGateway) ? activeGateway : null);
     }
 }

@@ -9,6 +9,7 @@ import io.interlock.core.telemetry.StationReport.Watermark;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /** The reported value of each point and the stream of each station, from which the effective readings follow. */
 public final class StationTable {
@@ -103,7 +104,8 @@ public final class StationTable {
                 statuses[station],
                 ageMs,
                 stream.gateways(),
-                stream.pendingDevices());
+                stream.pendingDevices(),
+                stream.activeGateway());
     }
 
     byte[] getReportedCodes() {
@@ -134,7 +136,9 @@ public final class StationTable {
                 grid.updateReading(point, computeEffectiveReading(point), transaction);
             }
         }
-        if (affectsReadings || !stream.gateways().equals(previous.gateways())) {
+        if (affectsReadings
+                || !stream.gateways().equals(previous.gateways())
+                || !Objects.equals(stream.activeGateway(), previous.activeGateway())) {
             transaction.emitEvent(getLink(station, transaction.getLogTimeMs()));
         }
     }

@@ -30,6 +30,11 @@ final class TelemetryApplier {
 
     void applyTelemetry(EntryContent.Telemetry telemetry) {
         telemetry.linksUp().forEach(station -> applyLink(station, telemetry.gateway(), true));
+        for (String stationId : telemetry.activatedStations()) {
+            int station = model.getStations().requireIndex(stationId);
+            stations.setStream(
+                    station, stations.getStream(station).withActiveGateway(telemetry.gateway()), transaction);
+        }
         telemetry.reports().forEach(this::applyReport);
         telemetry.linksDown().forEach(station -> applyLink(station, telemetry.gateway(), false));
     }
@@ -55,7 +60,8 @@ final class TelemetryApplier {
                 report.hasData() ? transaction.getLogTimeMs() : previous.lastDataMs(),
                 report.watermark() == null && isSameEpoch ? previous.watermark() : report.watermark(),
                 previous.gateways(),
-                snapshot == null ? previous.pendingDevices() : findPendingDevices(snapshot, previous));
+                snapshot == null ? previous.pendingDevices() : findPendingDevices(snapshot, previous),
+                previous.activeGateway());
         stations.setStream(station, stream, transaction);
         if (snapshot != null || report.watermark() != null) {
             // Either one restates every reading, which completes a command whose acknowledgement came after the move.

@@ -1,0 +1,64 @@
+package io.interlock.gateway;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.gateway.activation.ActivationAgent;
+import io.interlock.gateway.activation.ActivationClient;
+import io.interlock.gateway.driver.DriverContext;
+import io.interlock.gateway.iec104.ConnectionListener;
+import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.gateway.iec104.Outstation;
+import io.interlock.gateway.metrics.ProxyMetrics;
+import io.interlock.gateway.proxy.ProxyClient;
+import io.interlock.gateway.proxy.ScadaProxy;
+import io.interlock.gateway.uplink.Uplink;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each outstation the activation agent and the SCADA proxy that its settings call for. */
+final class ConnectionListeners implements ConnectionListener.Factory, Cancellable {
+    private final Gateway.Environment environment;
+    private final ActivationClient activationClient;
+    private final List<Cancellable> serverSockets = new ArrayList<>();
+    private ScadaProxy.@Nullable Environment proxyEnvironment;
+
+    ConnectionListeners(Iec104Configuration configuration, Gateway.Environment environment, Uplink uplink) {
+        this.environment = environment;
+        Iec104Configuration.Proxy settings = configuration.proxy();
+        if (settings != null) {
+            ProxyClient client = new ProxyClient(uplink, settings.user());
+            uplink.addListener(client);
+            proxyEnvironment = new ScadaProxy.Environment(
+                    settings, client, ProxyMetrics.register(environment.registry()), environment.random());
+        }
+        activationClient = new ActivationClient(uplink);
+        uplink.addListener(activationClient);
+    }
+
+    @Override
+    public ConnectionListener createListener(Outstation outstation, DriverContext context, EventLoop loop) {
+        if (!outstation.getSettings().usesSingleActiveConnection()) {
+            return new ConnectionListener() {};
+        }
+        boolean isProxied = !ScadaProxy.listProxyAddresses(outstation).isEmpty();
+        ActivationAgent agent = new ActivationAgent(loop, activationClient, outstation.listStationIds(), isProxied);
+        if (!isProxied) {
+            return agent;
+        }
+        if (proxyEnvironment == null) {
+            throw new InvalidInputException("station '"
+                    + outstation.getSettings().station() + "' has a proxyAddress, which needs iec104.proxy");
+        }
+        ScadaProxy proxy = new ScadaProxy(proxyEnvironment, loop, outstation, agent);
+        serverSockets.addAll(proxy.startListening(
+                proxyEnvironment.settings().plaintext() ? environment.plainNetwork() : environment.network()));
+        return proxy;
+    }
+
+    @Override
+    public void cancel() {
+        serverSockets.forEach(Cancellable::cancel);
+    }
+}

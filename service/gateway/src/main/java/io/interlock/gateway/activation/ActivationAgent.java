@@ -1,0 +1,132 @@
+package io.interlock.gateway.activation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.gateway.iec104.ConnectionListener;
+import io.interlock.gateway.iec104.StationChannel;
+import io.interlock.protocol.gateway.ConnectionState.Phase;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.EventLoop;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the connection to one outstation in standby until it is activated. Runs on that connection's event loop. */
+public final class ActivationAgent implements ConnectionListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ActivationAgent.class);
+
+    /** Exceeds the longest interrogation interval. */
+    private static final long SILENCE_TIMEOUT_NS = MILLISECONDS.toNanos(1_800);
+
+    private static final long SILENCE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(200);
+    private static final long LEADERLESS_ACTIVATION_INTERVAL_NS = SECONDS.toNanos(60);
+
+    private final EventLoop loop;
+    private final ActivationClient client;
+    private final List<String> stations;
+    private final boolean isProxied;
+    private @Nullable StationChannel channel;
+    private Phase phase = Phase.DOWN;
+    private Cancellable silenceTimer = () -> {};
+    private Runnable handoverListener = () -> {};
+    private long startNs;
+    private long lastAsduNs;
+    private long lastLeaderlessActivationNs;
+
+    public ActivationAgent(EventLoop loop, ActivationClient client, List<String> stations, boolean isProxied) {
+        this.loop = loop;
+        this.client = client;
+        this.stations = stations.stream().sorted().toList();
+        this.isProxied = isProxied;
+        lastLeaderlessActivationNs = loop.getMonotonicTimeNs() - LEADERLESS_ACTIVATION_INTERVAL_NS;
+    }
+
+    /** Sets the task that runs whenever the leader reports that another gateway is active. */
+    public void setHandoverListener(Runnable listener) {
+        handoverListener = listener;
+    }
+
+    /** Returns whether STARTDT was sent on the current connection. */
+    public boolean isActivated() {
+        return phase == Phase.STARTING || phase.isStarted();
+    }
+
+    public boolean isStarted() {
+        return phase.isStarted();
+    }
+
+    public boolean canActivateWithoutLeader() {
+        return phase == Phase.STANDBY
+                && client.isLeaderless()
+                && loop.getMonotonicTimeNs() - lastLeaderlessActivationNs >= LEADERLESS_ACTIVATION_INTERVAL_NS;
+    }
+
+    /** Sends STARTDT if {@link #canActivateWithoutLeader}. */
+    public void activateWithoutLeader() {
+        if (canActivateWithoutLeader()) {
+            LOGGER.warn("Activating the connection to {} without a leader, at the SCADA's request", stations);
+            lastLeaderlessActivationNs = loop.getMonotonicTimeNs();
+            activateConnection();
+        }
+    }
+
+    void applyActivation(boolean isActive) {
+        loop.execute(isActive ? this::activateConnection : this::deactivateConnection);
+    }
+
+    @Override
+    public void onConnect(StationChannel newChannel) {
+        channel = newChannel;
+        setPhase(Phase.STANDBY);
+    }
+
+    @Override
+    public void onStart() {
+        startNs = loop.getMonotonicTimeNs();
+        lastAsduNs = startNs;
+        silenceTimer = loop.schedulePeriodically(SILENCE_CHECK_INTERVAL_NS, this::checkSilence);
+        setPhase(Phase.ACTIVE);
+    }
+
+    @Override
+    public void onAsdu(byte[] asdu, boolean isOwnResponse) {
+        lastAsduNs = loop.getMonotonicTimeNs();
+        if (phase == Phase.SILENT) {
+            setPhase(Phase.ACTIVE);
+        }
+    }
+
+    @Override
+    public void onClose(boolean isClosedByStation) {
+        channel = null;
+        silenceTimer.cancel();
+        setPhase(isClosedByStation && phase.isStarted() ? Phase.ENDED_BY_STATION : Phase.DOWN);
+    }
+
+    private void activateConnection() {
+        if (channel != null && phase == Phase.STANDBY) {
+            setPhase(Phase.STARTING);
+            channel.startTransfer();
+        }
+    }
+
+    private void deactivateConnection() {
+        if (channel != null && isActivated()) {
+            channel.close("the leader chose another gateway");
+        }
+        handoverListener.run();
+    }
+
+    private void checkSilence() {
+        if (phase == Phase.ACTIVE && loop.getMonotonicTimeNs() - lastAsduNs > SILENCE_TIMEOUT_NS) {
+            setPhase(Phase.SILENT);
+        }
+    }
+
+    private void setPhase(Phase newPhase) {
+        phase = newPhase;
+        client.reportStatus(new ActivationClient.Status(this, stations, isProxied, newPhase, startNs));
+    }
+}

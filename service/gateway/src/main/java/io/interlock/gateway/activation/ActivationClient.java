@@ -1,0 +1,66 @@
+package io.interlock.gateway.activation;
+
+import io.interlock.gateway.uplink.LeaderChannel;
+import io.interlock.protocol.gateway.ConnectionState;
+import io.interlock.protocol.gateway.ConnectionState.Phase;
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reports the phases of a gateway's {@link ActivationAgent}s to the leader, and passes its choices to them. */
+public final class ActivationClient implements LeaderChannel.Listener {
+    private final LeaderChannel leader;
+
+    /** Keyed by the first station of each outstation. */
+    private final Map<String, Status> statusByStation = new LinkedHashMap<>();
+
+    record Status(ActivationAgent agent, List<String> stations, boolean isProxied, Phase phase, long startNs) {}
+
+    public ActivationClient(LeaderChannel leader) {
+        this.leader = leader;
+    }
+
+    /** Thread-safe. */
+    boolean isLeaderless() {
+        return leader.isLeaderless();
+    }
+
+    /** Thread-safe. */
+    void reportStatus(Status status) {
+        leader.getLoop().execute(() -> {
+            statusByStation.put(status.stations().getFirst(), status);
+            status.stations().forEach(station -> leader.setStandby(station, status.phase() == Phase.STANDBY));
+            sendReport(List.of(status));
+        });
+    }
+
+    @Override
+    public void onNewLeader() {
+        if (!statusByStation.isEmpty()) {
+            sendReport(statusByStation.values());
+        }
+    }
+
+    @Override
+    public void onMessage(ReplicaToGateway message) {
+        if (message instanceof ReplicaToGateway.Activation activation) {
+            for (String station : activation.stations()) {
+                Status status = statusByStation.get(station);
+                if (status != null) {
+                    status.agent().applyActivation(activation.isActive());
+                }
+            }
+        }
+    }
+
+    private void sendReport(Collection<Status> statuses) {
+        long nowNs = leader.getLoop().getMonotonicTimeNs();
+        leader.sendToLeader(new GatewayToReplica.ConnectionReport(statuses.stream()
+                .map(status -> new ConnectionState(
+                        status.stations(), status.isProxied(), status.phase(), nowNs - status.startNs()))
+                .toList()));
+    }
+}

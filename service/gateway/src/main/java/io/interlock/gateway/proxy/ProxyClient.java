@@ -1,0 +1,73 @@
+package io.interlock.gateway.proxy;
+
+import io.interlock.core.api.Request;
+import io.interlock.core.model.Action;
+import io.interlock.gateway.uplink.LeaderChannel;
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.protocol.gateway.ReplicaToGateway.ProxyResult;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends the commands of a gateway's proxies to the leader, and again to each new one until they are released. */
+public final class ProxyClient implements LeaderChannel.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProxyClient.class);
+
+    private final LeaderChannel leader;
+    private final String user;
+    private final Map<String, OpenRequest> requestsById = new LinkedHashMap<>();
+
+    private record OpenRequest(GatewayToReplica.ProxyRequest message, Consumer<ProxyResult> listener) {}
+
+    public ProxyClient(LeaderChannel leader, String user) {
+        this.leader = leader;
+        this.user = user;
+    }
+
+    /** Passes the decision, and then each state of its permit, to {@code listener} on another thread. Thread-safe. */
+    void submitCommand(Request.ProxyCommand command, Consumer<ProxyResult> listener) {
+        OpenRequest request = new OpenRequest(new GatewayToReplica.ProxyRequest(user, command), listener);
+        leader.getLoop().execute(() -> {
+            requestsById.put(command.requestId(), request);
+            leader.sendToLeader(request.message());
+        });
+    }
+
+    /** Ends the retries and results of a request, and cancels its permit if that is still ISSUED. Thread-safe. */
+    void releaseRequest(String requestId) {
+        leader.getLoop().execute(() -> {
+            if (requestsById.remove(requestId) != null) {
+                leader.sendToLeader(new GatewayToReplica.ProxyRelease(requestId));
+            }
+        });
+    }
+
+    /** Thread-safe. */
+    boolean isLeaderless() {
+        return leader.isLeaderless();
+    }
+
+    /** Reports an execute that was relayed in shadow mode. Thread-safe. */
+    void reportRelayedCommand(String station, String device, Action action) {}
+
+    @Override
+    public void onNewLeader() {
+        requestsById.values().forEach(request -> leader.sendToLeader(request.message()));
+    }
+
+    @Override
+    public void onMessage(ReplicaToGateway message) {
+        if (message instanceof ProxyResult result) {
+            if (result.rejection() != null) {
+                LOGGER.warn("The leader rejected a command of the SCADA: {}", result.rejection());
+            }
+            OpenRequest request = requestsById.get(result.requestId());
+            if (request != null) {
+                request.listener().accept(result);
+            }
+        }
+    }
+}

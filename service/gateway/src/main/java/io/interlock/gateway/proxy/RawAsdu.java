@@ -1,0 +1,145 @@
+package io.interlock.gateway.proxy;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.iec104.asdu.Cause;
+
+/** The header and first object of an encoded ASDU of any type, which a relay must read without decoding the rest. */
+final class RawAsdu {
+    static final int BROADCAST_ADDRESS = 0xFFFF;
+
+    private static final int HEADER_BYTES = 6;
+    private static final int ELEMENT_OFFSET = 9;
+    private static final int CAUSE_OFFSET = 2;
+    private static final int COMMON_ADDRESS_OFFSET = 4;
+    private static final int TEST_BIT = 0x80;
+    private static final int NEGATIVE_BIT = 0x40;
+
+    private final byte[] bytes;
+
+    /** What a type identification is used for. */
+    enum Category {
+        MONITORING,
+        /** A single or double command. */
+        SWITCH_COMMAND,
+        /** A regulating step or setpoint command. */
+        REGULATING_COMMAND,
+        INTERROGATION,
+        /** A counter interrogation, read, clock synchronization or test command. */
+        SYSTEM_REQUEST,
+        /** A bit string, reset, parameter, file transfer or private type. */
+        OTHER
+    }
+
+    /** What a request has in common with the responses that mirror it. */
+    record Key(int type, int commonAddress, int objectAddress) {
+        Key toBroadcast() {
+            return new Key(type, BROADCAST_ADDRESS, objectAddress);
+        }
+    }
+
+    RawAsdu(byte[] bytes) {
+        if (bytes.length < HEADER_BYTES) {
+            throw new InvalidInputException(
+                    "an ASDU has " + bytes.length + " bytes, expected at least " + HEADER_BYTES);
+        }
+        this.bytes = bytes;
+    }
+
+    byte[] getBytes() {
+        return bytes;
+    }
+
+    int getType() {
+        return readNumber(0, 1);
+    }
+
+    Category getCategory() {
+        return switch (getType()) {
+            case 45, 46, 58, 59 -> Category.SWITCH_COMMAND;
+            case 47, 48, 49, 50, 60, 61, 62, 63 -> Category.REGULATING_COMMAND;
+            case 70 -> Category.MONITORING;
+            case 100 -> Category.INTERROGATION;
+            case 101, 102, 103, 107 -> Category.SYSTEM_REQUEST;
+            default -> getType() < 45 ? Category.MONITORING : Category.OTHER;
+        };
+    }
+
+    int getObjectCount() {
+        return readNumber(1, 1) & 0x7F;
+    }
+
+    /** Returns whether this request has exactly one object, in its count and in its length. */
+    boolean hasSingleObject() {
+        int elementBytes = switch (getType()) {
+            case 102 -> 0;
+            case 48, 49 -> 3;
+            case 50 -> 5;
+            case 103 -> 7;
+            case 58, 59, 60 -> 8;
+            case 107 -> 9;
+            case 61, 62 -> 10;
+            case 63 -> 12;
+            default -> 1;
+        };
+        return getObjectCount() == 1 && bytes.length == ELEMENT_OFFSET + elementBytes;
+    }
+
+    int getCause() {
+        return readNumber(CAUSE_OFFSET, 1) & ~(TEST_BIT | NEGATIVE_BIT);
+    }
+
+    boolean isTest() {
+        return (bytes[CAUSE_OFFSET] & TEST_BIT) != 0;
+    }
+
+    boolean isRejection() {
+        return (bytes[CAUSE_OFFSET] & NEGATIVE_BIT) != 0 || Cause.isError(getCause());
+    }
+
+    int getCommonAddress() {
+        return readNumber(COMMON_ADDRESS_OFFSET, 2);
+    }
+
+    int getObjectAddress() {
+        return readNumber(HEADER_BYTES, ELEMENT_OFFSET - HEADER_BYTES);
+    }
+
+    /** Returns the first octet of the first element, such as a command's SCO or an interrogation's QOI. */
+    int getQualifier() {
+        return readNumber(ELEMENT_OFFSET, 1);
+    }
+
+    Key getKey() {
+        return new Key(getType(), getCommonAddress(), getObjectAddress());
+    }
+
+    /** Returns this request mirrored with another cause. */
+    RawAsdu createReply(int cause, boolean isNegative) {
+        byte[] reply = bytes.clone();
+        reply[CAUSE_OFFSET] = (byte) ((bytes[CAUSE_OFFSET] & TEST_BIT) | (isNegative ? NEGATIVE_BIT : 0) | cause);
+        return new RawAsdu(reply);
+    }
+
+    /** Returns the confirmation of this activation or deactivation. */
+    RawAsdu createConfirmation(boolean isPositive) {
+        return createReply(
+                getCause() == Cause.DEACTIVATION ? Cause.DEACTIVATION_CONFIRMATION : Cause.ACTIVATION_CONFIRMATION,
+                !isPositive);
+    }
+
+    RawAsdu withCommonAddress(int commonAddress) {
+        byte[] copy = bytes.clone();
+        copy[COMMON_ADDRESS_OFFSET] = (byte) commonAddress;
+        copy[COMMON_ADDRESS_OFFSET + 1] = (byte) (commonAddress >>> Byte.SIZE);
+        return new RawAsdu(copy);
+    }
+
+    /** Octets past the end read as 0. */
+    private int readNumber(int offset, int byteCount) {
+        int number = 0;
+        for (int index = 0; index < byteCount && offset + index < bytes.length; index++) {
+            number |= Byte.toUnsignedInt(bytes[offset + index]) << (Byte.SIZE * index);
+        }
+        return number;
+    }
+}

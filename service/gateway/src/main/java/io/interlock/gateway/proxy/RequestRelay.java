@@ -1,0 +1,156 @@
+package io.interlock.gateway.proxy;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.gateway.iec104.StationChannel;
+import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.link.LinkParameters;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the SCADA's requests to one connection of the outstation, and the responses to the link that asked. The links
+ * take turns, and use only part of the send window, so no link can delay another or the gateway's own commands.
+ */
+final class RequestRelay {
+    private static final int MAX_WAITING_REQUESTS = 256;
+    private static final int MAX_RESPONSE_ROUTES = 1_024;
+    private static final int MAX_COMMON_ADDRESSES = 64;
+    private static final int LAST_INTERROGATION_GROUP = Asdu.GENERAL_INTERROGATION + 16;
+    private static final long MIN_INTERROGATION_PAUSE_MS = 100;
+    private static final long MAX_INTERROGATION_PAUSE_MS = 10_000;
+
+    /** Ends an interrogation that the outstation does not terminate. */
+    private static final long INTERROGATION_SILENCE_MS = 2_000;
+
+    private final StationChannel channel;
+    private final int maxUnacknowledgedCount;
+    private final Set<Integer> commonAddresses;
+    private final SequencedMap<ScadaLink, Deque<Waiting>> requestsByLink = new LinkedHashMap<>();
+    private final SequencedMap<ScadaLink, Deque<Waiting>> interrogationsByLink = new LinkedHashMap<>();
+    private final SequencedMap<RawAsdu.Key, ScadaLink> linksByRequest = new LinkedHashMap<>();
+    private @Nullable Waiting interrogation;
+    private long interrogationStartMs;
+    private long nextInterrogationMs;
+
+    private record Waiting(ScadaLink link, RawAsdu asdu, long deadlineMs, Runnable onSent) {}
+
+    RequestRelay(StationChannel channel, LinkParameters parameters, Set<Integer> listedCommonAddresses) {
+        this.channel = channel;
+        maxUnacknowledgedCount = Math.max(1, parameters.k() - 3);
+        commonAddresses = new TreeSet<>(listedCommonAddresses);
+    }
+
+    /** Queues {@code asdu} until {@code deadlineMs} on the station's clock, or returns false if the queue is full. */
+    boolean addRequest(ScadaLink link, RawAsdu asdu, long deadlineMs, Runnable onSent) {
+        return enqueueRequest(requestsByLink, new Waiting(link, asdu, deadlineMs, onSent));
+    }
+
+    /** Replies carry no request id, so a broadcast becomes one interrogation of each known common address. */
+    boolean addInterrogation(ScadaLink link, RawAsdu asdu) {
+        boolean isAccepted = asdu.getCause() == Cause.ACTIVATION && isInterrogationCode(asdu.getQualifier());
+        boolean isBroadcast = asdu.getCommonAddress() == RawAsdu.BROADCAST_ADDRESS;
+        for (int commonAddress : isBroadcast ? commonAddresses : Set.of(asdu.getCommonAddress())) {
+            isAccepted = isAccepted
+                    && enqueueRequest(
+                            interrogationsByLink,
+                            new Waiting(link, asdu.withCommonAddress(commonAddress), Long.MAX_VALUE, () -> {}));
+        }
+        return isAccepted;
+    }
+
+    void removeRequests(ScadaLink link) {
+        requestsByLink.remove(link);
+        interrogationsByLink.remove(link);
+        linksByRequest.values().removeIf(link::equals);
+    }
+
+    /** Passes {@code asdu} to the link whose request it answers, and returns false if it answers none. */
+    boolean routeResponse(RawAsdu asdu) {
+        RawAsdu.Category category = asdu.getCategory();
+        if (category == RawAsdu.Category.MONITORING
+                && commonAddresses.size() < MAX_COMMON_ADDRESSES
+                && asdu.getCommonAddress() != RawAsdu.BROADCAST_ADDRESS) {
+            commonAddresses.add(asdu.getCommonAddress());
+        }
+        ScadaLink link = null;
+        if (category == RawAsdu.Category.INTERROGATION || isInterrogationCode(asdu.getCause())) {
+            link = interrogation == null ? null : interrogation.link();
+            scheduleNextInterrogation(asdu.isRejection() || asdu.getCause() == Cause.ACTIVATION_TERMINATION);
+        } else if (category != RawAsdu.Category.MONITORING) {
+            link = linksByRequest.getOrDefault(
+                    asdu.getKey(), linksByRequest.get(asdu.getKey().toBroadcast()));
+        }
+        if (link != null) {
+            link.sendAsdu(asdu);
+        }
+        return link != null;
+    }
+
+    /** Call it after each ASDU of the outstation, and several times a second. */
+    void sendDueRequests() {
+        while (!requestsByLink.isEmpty() && channel.getUnacknowledgedCount() < maxUnacknowledgedCount) {
+            Waiting request = pollRequest(requestsByLink);
+            if (channel.getStationClockMs() > request.deadlineMs()) {
+                request.link().sendAsdu(request.asdu().createConfirmation(false));
+            } else {
+                sendRequest(request);
+            }
+        }
+        if (!interrogationsByLink.isEmpty() && channel.getStationClockMs() >= nextInterrogationMs) {
+            interrogationStartMs = channel.getStationClockMs();
+            scheduleNextInterrogation(false);
+            interrogation = pollRequest(interrogationsByLink);
+            channel.relayInterrogation(interrogation.asdu().getBytes());
+        }
+    }
+
+    /** Pauses for as long as the reply took, which leaves half of a slow link's time to polls and events. */
+    private void scheduleNextInterrogation(boolean hasEnded) {
+        long nowMs = channel.getStationClockMs();
+        nextInterrogationMs = nowMs
+                + (hasEnded
+                        ? Math.clamp(
+                                nowMs - interrogationStartMs, MIN_INTERROGATION_PAUSE_MS, MAX_INTERROGATION_PAUSE_MS)
+                        : INTERROGATION_SILENCE_MS);
+    }
+
+    private void sendRequest(Waiting request) {
+        linksByRequest.putLast(request.asdu().getKey(), request.link());
+        if (linksByRequest.size() > MAX_RESPONSE_ROUTES) {
+            linksByRequest.pollFirstEntry();
+        }
+        channel.relayAsdu(request.asdu().getBytes());
+        request.onSent().run();
+    }
+
+    private boolean enqueueRequest(Map<ScadaLink, Deque<Waiting>> queues, Waiting request) {
+        Deque<Waiting> queue = queues.computeIfAbsent(request.link(), link -> new ArrayDeque<>());
+        if (queue.size() >= MAX_WAITING_REQUESTS) {
+            return false;
+        }
+        queue.add(request);
+        return true;
+    }
+
+    private static Waiting pollRequest(SequencedMap<ScadaLink, Deque<Waiting>> queues) {
+        Deque<Waiting> queue = requireNonNull(queues.pollFirstEntry()).getValue();
+        Waiting request = queue.removeFirst();
+        if (!queue.isEmpty()) {
+            queues.putLast(request.link(), queue);
+        }
+        return request;
+    }
+
+    /** The qualifier of an interrogation equals the cause of its reply. */
+    private static boolean isInterrogationCode(int code) {
+        return code >= Asdu.GENERAL_INTERROGATION && code <= LAST_INTERROGATION_GROUP;
+    }
+}

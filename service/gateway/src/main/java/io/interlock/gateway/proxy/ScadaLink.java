@@ -1,0 +1,88 @@
+package io.interlock.gateway.proxy;
+
+import io.interlock.gateway.proxy.EventBuffer.Entry;
+import io.interlock.iec104.link.LinkLayer;
+import io.interlock.iec104.link.LinkParameters;
+import io.interlock.transport.Connection;
+import io.interlock.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** The link layer of one SCADA connection, with a bounded queue of the ASDUs that its window does not admit yet. */
+final class ScadaLink {
+    /** Holds a full event buffer and the interrogation reply of the largest station. */
+    private static final int MAX_QUEUED_OBJECTS = 4 * EventBuffer.CAPACITY;
+
+    private final EventLoop loop;
+    private final Connection connection;
+    private final EventBuffer events;
+    private final LinkLayer link;
+    private final Deque<Entry> queued = new ArrayDeque<>();
+    private final Deque<Entry> unacknowledged = new ArrayDeque<>();
+    private int queuedObjectCount;
+    private long acknowledgedCount;
+
+    ScadaLink(EventLoop loop, Connection connection, LinkParameters parameters, EventBuffer events) {
+        this.loop = loop;
+        this.connection = connection;
+        this.events = events;
+        link = new LinkLayer(LinkLayer.Role.CONTROLLED, parameters, connection::send, loop.getMonotonicTimeNs());
+    }
+
+    boolean isStarted() {
+        return link.isStarted();
+    }
+
+    /** Returns the number of ASDUs that the SCADA has acknowledged. */
+    long getAcknowledgedCount() {
+        return acknowledgedCount;
+    }
+
+    /** Processes one frame, and returns its ASDU if it has one. */
+    @Nullable
+    RawAsdu receiveFrame(byte[] frame) {
+        boolean wasStarted = link.isStarted();
+        byte[] asdu = link.receiveFrame(frame, loop.getMonotonicTimeNs());
+        while (unacknowledged.size() > link.getUnacknowledgedCount()) {
+            events.removeEntries(unacknowledged.removeFirst().sequence());
+            acknowledgedCount++;
+        }
+        if (!link.isStarted()) {
+            queued.clear();
+            queuedObjectCount = 0;
+        } else if (!wasStarted) {
+            events.getEntries().forEach(this::sendEntry);
+        }
+        sendQueuedEntries();
+        return asdu == null ? null : new RawAsdu(asdu);
+    }
+
+    void checkTimers() {
+        link.checkTimers(loop.getMonotonicTimeNs());
+    }
+
+    void sendAsdu(RawAsdu asdu) {
+        sendEntry(new Entry(asdu, Entry.UNBUFFERED));
+    }
+
+    /** Closes the connection instead of skipping an entry, so that the SCADA knows that it must interrogate. */
+    void sendEntry(Entry entry) {
+        if (queuedObjectCount >= MAX_QUEUED_OBJECTS) {
+            connection.close(MAX_QUEUED_OBJECTS + " information objects wait for the SCADA's acknowledgement");
+        } else if (link.isStarted()) {
+            queued.add(entry);
+            queuedObjectCount += entry.countObjects();
+            sendQueuedEntries();
+        }
+    }
+
+    private void sendQueuedEntries() {
+        while (!queued.isEmpty() && link.isWindowOpen()) {
+            Entry entry = queued.removeFirst();
+            queuedObjectCount -= entry.countObjects();
+            unacknowledged.add(entry);
+            link.sendAsdu(entry.asdu().getBytes(), loop.getMonotonicTimeNs());
+        }
+    }
+}

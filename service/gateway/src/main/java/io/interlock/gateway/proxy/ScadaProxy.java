@@ -1,0 +1,262 @@
+package io.interlock.gateway.proxy;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.ControlCharacters;
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.gateway.activation.ActivationAgent;
+import io.interlock.gateway.iec104.ConnectionListener;
+import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.gateway.iec104.Outstation;
+import io.interlock.gateway.iec104.StationChannel;
+import io.interlock.gateway.metrics.ProxyMetrics;
+import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.link.LinkLayer;
+import io.interlock.iec104.link.LinkParameters;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.Connection;
+import io.interlock.transport.ConnectionHandler;
+import io.interlock.transport.EventLoop;
+import io.interlock.transport.Identity;
+import io.interlock.transport.Network;
+import io.interlock.transport.TokenBuckets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the SCADA connections of one outstation, on the event loop of the gateway's connection to it. */
+public final class ScadaProxy implements ConnectionListener {
+    static final String INACTIVE_REASON = "this gateway has no started connection to the station";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ScadaProxy.class);
+    private static final int MAX_SESSIONS = 8;
+
+    private final Context context;
+    private final Iec104Configuration.Proxy settings;
+    private final List<String> stationIds;
+    private final Map<String, EventBuffer> buffersByAddress = new LinkedHashMap<>();
+    private final List<ScadaSession> sessions = new ArrayList<>();
+    private final TokenBuckets<ScadaProxy> logTokens = new TokenBuckets<>(1, 10);
+    private @Nullable StationChannel channel;
+    private @Nullable RequestRelay relay;
+    private long eventCount;
+
+    /**
+     * What the sessions of one proxy share.
+     *
+     * @param isShadow whether every station of the outstation is in shadow mode
+     */
+    record Context(
+            EventLoop loop,
+            ProxyClient client,
+            ActivationAgent activation,
+            ProxyMetrics metrics,
+            CommandAddresses addresses,
+            LinkParameters linkParameters,
+            boolean isShadow,
+            Supplier<String> requestIdGenerator) {}
+
+    /** What the proxies of one gateway share. All components are thread-safe. */
+    public record Environment(
+            Iec104Configuration.Proxy settings, ProxyClient client, ProxyMetrics metrics, RandomGenerator random) {}
+
+    public ScadaProxy(Environment environment, EventLoop loop, Outstation outstation, ActivationAgent activation) {
+        settings = environment.settings();
+        stationIds = outstation.listStationIds();
+        String requestIdPrefix =
+                "iec104-" + Long.toHexString(environment.random().nextLong()) + "-";
+        AtomicLong requestCount = new AtomicLong();
+        context = new Context(
+                loop,
+                environment.client(),
+                activation,
+                environment.metrics(),
+                new CommandAddresses(outstation),
+                outstation.getLinkParameters(),
+                outstation.stations().stream()
+                        .allMatch(station -> station.settings().isShadow()),
+                () -> requestIdPrefix + requestCount.incrementAndGet());
+        listProxyAddresses(outstation).forEach(address -> buffersByAddress.put(address, new EventBuffer()));
+        activation.setHandoverListener(this::discardEvents);
+    }
+
+    public static List<String> listProxyAddresses(Outstation outstation) {
+        return outstation.stations().stream()
+                .flatMap(station -> Stream.ofNullable(station.settings().proxyAddress()))
+                .distinct()
+                .toList();
+    }
+
+    /** Binds the proxy addresses, until the results are cancelled. */
+    public List<Cancellable> startListening(Network network) {
+        return buffersByAddress.entrySet().stream()
+                .map(entry -> network.listen(
+                        context.loop(), entry.getKey(), LinkLayer.FRAMING, () -> new Handler(entry.getValue())))
+                .toList();
+    }
+
+    @Override
+    public void onConnect(StationChannel newChannel) {
+        channel = newChannel;
+        relay = new RequestRelay(
+                newChannel, context.linkParameters(), context.addresses().getCommonAddresses());
+        context.activation().onConnect(newChannel);
+    }
+
+    @Override
+    public void onStart() {
+        if (context.client().isLeaderless()) {
+            discardEvents();
+        }
+        context.activation().onStart();
+    }
+
+    @Override
+    public void onAsdu(byte[] bytes, boolean isOwnResponse) {
+        context.activation().onAsdu(bytes, isOwnResponse);
+        RequestRelay currentRelay = requireNonNull(relay);
+        if (!isOwnResponse) {
+            RawAsdu asdu = new RawAsdu(bytes);
+            if (!currentRelay.routeResponse(asdu) && isMonitoringData(asdu)) {
+                publishEvent(asdu);
+            }
+        }
+        currentRelay.sendDueRequests();
+    }
+
+    @Override
+    public void onCommand(FieldCommand command) {
+        sessions.forEach(session -> session.getCommands().acceptDelivery(command));
+    }
+
+    @Override
+    public void onClose(boolean isClosedByStation) {
+        channel = null;
+        relay = null;
+        context.activation().onClose(isClosedByStation);
+        sessions.forEach(session -> session.close("the connection to the station ended"));
+    }
+
+    /** An unrouted mirror of a request is a late response to the gateway, or to a SCADA connection that has ended. */
+    private static boolean isMonitoringData(RawAsdu asdu) {
+        return asdu.getCategory() == RawAsdu.Category.MONITORING || asdu.getCategory() == RawAsdu.Category.OTHER;
+    }
+
+    private void publishEvent(RawAsdu asdu) {
+        // Cyclic and background values are sent again anyway, and would displace events.
+        boolean isBuffered = asdu.getCause() >= Cause.SPONTANEOUS;
+        EventBuffer.Entry entry = new EventBuffer.Entry(asdu, isBuffered ? ++eventCount : EventBuffer.Entry.UNBUFFERED);
+        if (isBuffered) {
+            for (EventBuffer buffer : buffersByAddress.values()) {
+                context.metrics().droppedEvents().increment(buffer.addEntry(entry));
+            }
+        }
+        for (ScadaSession session : sessions) {
+            session.getLink().sendEntry(entry);
+        }
+    }
+
+    /** Another gateway may have relayed later events, which the buffered ones would revert. */
+    private void discardEvents() {
+        buffersByAddress.values().forEach(buffer -> buffer.removeEntries(eventCount));
+    }
+
+    /** Returns why the peer of {@code connection} is not the SCADA, or null if it is. */
+    private @Nullable String findAuthorizationError(Connection connection) {
+        if (!settings.isClientAllowed(connection.getRemoteAddress())) {
+            return "its address is not in allowedClients";
+        }
+        Identity expected = new Identity(Identity.Role.SCADA, settings.user());
+        return settings.plaintext() || expected.equals(connection.getPeer())
+                ? null
+                : "its certificate names " + connection.getPeer() + ", expected " + expected;
+    }
+
+    /** Makes room for a session, at the expense of the oldest one without data transfer. */
+    private boolean reserveSession() {
+        if (sessions.size() >= MAX_SESSIONS) {
+            sessions.stream()
+                    .filter(session -> !session.getLink().isStarted())
+                    .findFirst()
+                    .ifPresent(session -> removeSession(session, "a newer connection replaces this stopped one"));
+        }
+        return sessions.size() < MAX_SESSIONS;
+    }
+
+    private void removeSession(ScadaSession session, String reason) {
+        if (sessions.remove(session)) {
+            context.metrics().connections().decrementAndGet();
+            session.close(reason);
+        }
+    }
+
+    private void logClose(String client, String reason) {
+        long nowNs = context.loop().getMonotonicTimeNs();
+        if (logTokens.hasToken(this, nowNs)) {
+            logTokens.consumeToken(this, nowNs);
+            LOGGER.warn(
+                    "The SCADA connection from {} for {} closed: {}",
+                    client,
+                    stationIds,
+                    ControlCharacters.replaceWithQuestionMarks(reason));
+        }
+    }
+
+    private final class Handler implements ConnectionHandler {
+        private final EventBuffer events;
+        private @Nullable ScadaSession session;
+        private String client = "";
+
+        Handler(EventBuffer events) {
+            this.events = events;
+        }
+
+        @Override
+        public void onOpen(Connection connection) {
+            client = connection.getRemoteAddress().getHostAddress();
+            String error = findAuthorizationError(connection);
+            ActivationAgent activation = context.activation();
+            if (error != null) {
+                refuseConnection(connection, error);
+            } else if (channel == null
+                    || relay == null
+                    || !(activation.isActivated() || activation.canActivateWithoutLeader())) {
+                connection.close(INACTIVE_REASON);
+            } else if (reserveSession()) {
+                session = new ScadaSession(context, connection, events, channel, relay);
+                sessions.add(session);
+                context.metrics().connections().incrementAndGet();
+            } else {
+                refuseConnection(connection, MAX_SESSIONS + " connections are already started");
+            }
+        }
+
+        @Override
+        public void onFrame(byte[] payload) {
+            if (session != null) {
+                session.receiveFrame(payload);
+            }
+        }
+
+        @Override
+        public void onClose(String reason) {
+            if (session != null) {
+                logClose(client, reason);
+                removeSession(session, reason);
+            }
+        }
+
+        private void refuseConnection(Connection connection, String reason) {
+            logClose(client, reason);
+            connection.close(reason);
+        }
+    }
+}

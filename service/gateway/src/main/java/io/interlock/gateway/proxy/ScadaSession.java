@@ -1,0 +1,196 @@
+package io.interlock.gateway.proxy;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.Action;
+import io.interlock.core.state.log.PermitRecord;
+import io.interlock.gateway.iec104.StationChannel;
+import io.interlock.gateway.proxy.RawAsdu.Category;
+import io.interlock.iec104.asdu.AsduCodec;
+import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.link.LinkLayer;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.Connection;
+import io.interlock.transport.TokenBuckets;
+import org.jspecify.annotations.Nullable;
+
+/** One admitted SCADA connection. It decides for each request whether it is checked, relayed or rejected. */
+final class ScadaSession {
+    private static final long TIMER_INTERVAL_NS = MILLISECONDS.toNanos(100);
+    private static final int MAX_COMMANDS_PER_SECOND = 20;
+    private static final int MAX_COMMAND_BURST = 200;
+
+    /** A frame that acknowledges data is not counted, because the outstation sets the rate of those. */
+    private static final int MAX_FRAMES_PER_SECOND = 200;
+
+    private static final int MAX_FRAME_BURST = 2_000;
+
+    private final ScadaProxy.Context proxy;
+    private final Connection connection;
+    private final StationChannel channel;
+    private final RequestRelay relay;
+    private final ScadaLink link;
+    private final SwitchCommands commands;
+    private final ArrivalClock arrivalClock;
+    private final Cancellable timer;
+    private final TokenBuckets<ScadaSession> commandTokens =
+            new TokenBuckets<>(MAX_COMMANDS_PER_SECOND, MAX_COMMAND_BURST);
+    private final TokenBuckets<ScadaSession> frameTokens = new TokenBuckets<>(MAX_FRAMES_PER_SECOND, MAX_FRAME_BURST);
+
+    ScadaSession(
+            ScadaProxy.Context proxy,
+            Connection connection,
+            EventBuffer events,
+            StationChannel channel,
+            RequestRelay relay) {
+        this.proxy = proxy;
+        this.connection = connection;
+        this.channel = channel;
+        this.relay = relay;
+        link = new ScadaLink(proxy.loop(), connection, proxy.linkParameters(), events);
+        commands = new SwitchCommands(proxy.loop(), proxy.client(), link::sendAsdu, proxy.requestIdGenerator());
+        arrivalClock = new ArrivalClock(channel.getStationClockMs());
+        timer = proxy.loop().schedulePeriodically(TIMER_INTERVAL_NS, this::checkTimers);
+    }
+
+    ScadaLink getLink() {
+        return link;
+    }
+
+    SwitchCommands getCommands() {
+        return commands;
+    }
+
+    /** Throws {@link InvalidInputException} if the connection must close. */
+    void receiveFrame(byte[] frame) {
+        if (LinkLayer.isStartRequest(frame)) {
+            proxy.activation().activateWithoutLeader();
+            if (!proxy.activation().isActivated()) {
+                throw new InvalidInputException(ScadaProxy.INACTIVE_REASON);
+            }
+        }
+        long acknowledgedCount = link.getAcknowledgedCount();
+        RawAsdu request = link.receiveFrame(frame);
+        if ((request != null || link.getAcknowledgedCount() == acknowledgedCount) && !tryConsumeToken(frameTokens)) {
+            throw new InvalidInputException("the SCADA sends more than " + MAX_FRAMES_PER_SECOND + " frames a second");
+        }
+        if (request != null) {
+            RawAsdu rejection = handleRequest(request);
+            if (rejection != null) {
+                proxy.metrics().rejectedRequests().increment();
+                link.sendAsdu(rejection);
+            }
+        } else if (!link.isStarted()) {
+            endRequests();
+        }
+        sendDueRequests();
+    }
+
+    void close(String reason) {
+        timer.cancel();
+        endRequests();
+        connection.close(reason);
+    }
+
+    private void endRequests() {
+        commands.endOperations();
+        relay.removeRequests(link);
+    }
+
+    /** Returns the reply that rejects {@code request}, or null if it is accepted. */
+    private @Nullable RawAsdu handleRequest(RawAsdu request) {
+        Category category = request.getCategory();
+        long arrivalMs = arrivalClock.estimateArrivalMs(channel.getStationClockMs());
+        if (proxy.isShadow() && category != Category.INTERROGATION) {
+            // The mirror of a malformed ASDU would end the outstation's connection, so it must end this one instead.
+            AsduCodec.decodeAsdu(request.getBytes());
+            return rejectUnless(relayRequest(request, arrivalMs), request);
+        }
+        if (category == Category.MONITORING || category == Category.OTHER) {
+            return request.createReply(Cause.UNKNOWN_TYPE, true);
+        }
+        if (request.isTest() || !request.hasSingleObject()) {
+            return request.createConfirmation(false);
+        }
+        return switch (category) {
+            case INTERROGATION -> rejectUnless(relay.addInterrogation(link, request), request);
+            case SYSTEM_REQUEST -> rejectUnless(relayRequest(request, arrivalMs), request);
+            default -> handleCommand(request, arrivalMs);
+        };
+    }
+
+    private @Nullable RawAsdu handleCommand(RawAsdu request, long arrivalMs) {
+        CommandAddresses.Target target = proxy.addresses().findTarget(request);
+        if (target == null) {
+            boolean isListed = proxy.addresses().getCommonAddresses().contains(request.getCommonAddress());
+            return request.createReply(isListed ? Cause.UNKNOWN_OBJECT_ADDRESS : Cause.UNKNOWN_COMMON_ADDRESS, true);
+        }
+        if (request.getCause() != Cause.ACTIVATION && request.getCause() != Cause.DEACTIVATION) {
+            return request.createReply(Cause.UNKNOWN_CAUSE, true);
+        }
+        if (!target.isSwitch() || target.station().isShadow()) {
+            return rejectUnless(relayRequest(request, arrivalMs), request);
+        }
+        if (request.getCategory() != Category.SWITCH_COMMAND) {
+            return request.createReply(Cause.UNKNOWN_OBJECT_ADDRESS, true);
+        }
+        boolean isAccepted = (request.getCause() == Cause.DEACTIVATION || tryConsumeToken(commandTokens))
+                && commands.acceptCommand(request, target, new SwitchCommands.Arrival(channel.getEpoch(), arrivalMs));
+        return rejectUnless(isAccepted, request);
+    }
+
+    private boolean relayRequest(RawAsdu request, long arrivalMs) {
+        return relay.addRequest(
+                link, request, arrivalMs + PermitRecord.Delivery.WINDOW_MS, () -> reportIfExecute(request));
+    }
+
+    private void reportIfExecute(RawAsdu relayed) {
+        boolean isExecute = relayed.getCategory() == Category.SWITCH_COMMAND
+                && relayed.getCause() == Cause.ACTIVATION
+                && relayed.hasSingleObject()
+                && !relayed.isTest()
+                && !CommandAddresses.isSelect(relayed);
+        CommandAddresses.Target target = isExecute ? proxy.addresses().findTarget(relayed) : null;
+        if (target != null && target.isSwitch()) {
+            Action action = target.decodeAction(relayed);
+            if (action != null) {
+                proxy.client()
+                        .reportRelayedCommand(
+                                target.station().station(), target.point().point(), action);
+            }
+        }
+    }
+
+    private static @Nullable RawAsdu rejectUnless(boolean isAccepted, RawAsdu request) {
+        return isAccepted ? null : request.createConfirmation(false);
+    }
+
+    private boolean tryConsumeToken(TokenBuckets<ScadaSession> tokens) {
+        long nowNs = proxy.loop().getMonotonicTimeNs();
+        boolean hasToken = tokens.hasToken(this, nowNs);
+        if (hasToken) {
+            tokens.consumeToken(this, nowNs);
+        }
+        return hasToken;
+    }
+
+    private void sendDueRequests() {
+        if (proxy.activation().isStarted()) {
+            relay.sendDueRequests();
+        }
+    }
+
+    private void checkTimers() {
+        arrivalClock.recordActivity(channel.getStationClockMs());
+        sendDueRequests();
+        if (!proxy.activation().isActivated() && !proxy.activation().canActivateWithoutLeader()) {
+            close(ScadaProxy.INACTIVE_REASON);
+        }
+        try {
+            link.checkTimers();
+        } catch (InvalidInputException exception) {
+            close(String.valueOf(exception.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package io.interlock.gateway.proxy;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.model.Action;
+import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.iec104.asdu.Cause;
+import io.interlock.protocol.gateway.ReplicaToGateway.ProxyResult;
+import io.interlock.transport.Cancellable;
+import io.interlock.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the switch commands of one SCADA connection into requests to the leader. It sends the outstation nothing. */
+final class SwitchCommands {
+    /** Exceeds the delivery window, so an execute that is confirmed negatively can no longer be sent. */
+    private static final long CONFIRMATION_TIMEOUT_NS = MILLISECONDS.toNanos(PermitRecord.Delivery.WINDOW_MS + 100);
+
+    private static final int MAX_OPERATIONS = 256;
+
+    private final EventLoop loop;
+    private final ProxyClient client;
+    private final Consumer<RawAsdu> replySender;
+    private final Supplier<String> requestIdGenerator;
+    private final List<Operation> operations = new ArrayList<>();
+
+    /** A select until it is executed or deselected, or an execute until it is terminated. */
+    private static final class Operation {
+        final RawAsdu asdu;
+        final Request.ProxyCommand command;
+
+        /** The request that awaits its confirmation, with any repetitions of a select. */
+        final List<RawAsdu> unconfirmed = new ArrayList<>();
+
+        Cancellable timeout = () -> {};
+
+        @Nullable
+        String permitId;
+
+        /** Of an execute: its select, whose release would cancel the permit before the dispatch is logged. */
+        @Nullable
+        String selectRequestId;
+
+        /** Of a select: its permit has ended. It is retained so that its execute gets a refusal with the reason. */
+        boolean hasEnded;
+
+        Operation(RawAsdu asdu, Request.ProxyCommand command) {
+            this.asdu = asdu;
+            this.command = command;
+        }
+    }
+
+    /** The outstation's connection, and the time on its clock at which a command arrived. */
+    record Arrival(long stationEpoch, long stationClockMs) {}
+
+    SwitchCommands(
+            EventLoop loop, ProxyClient client, Consumer<RawAsdu> replySender, Supplier<String> requestIdGenerator) {
+        this.loop = loop;
+        this.client = client;
+        this.replySender = replySender;
+        this.requestIdGenerator = requestIdGenerator;
+    }
+
+    /** Handles an activation or deactivation, and returns false if the caller must confirm it negatively. */
+    boolean acceptCommand(RawAsdu asdu, CommandAddresses.Target target, Arrival arrival) {
+        String device = target.point().point();
+        List<Operation> selections = operations.stream()
+                .filter(operation -> !operation.command.dispatch()
+                        && operation.command.device().equals(device))
+                .toList();
+        if (asdu.getCause() == Cause.DEACTIVATION) {
+            selections.forEach(this::endOperation);
+            replySender.accept(asdu.createConfirmation(!selections.isEmpty()));
+            return true;
+        }
+        Action action = target.decodeAction(asdu);
+        if (action == null) {
+            return false;
+        }
+        Operation selection = selections.stream()
+                .filter(operation -> operation.command.action() == action
+                        && operation.asdu.getObjectAddress() == asdu.getObjectAddress())
+                .findFirst()
+                .orElse(null);
+        boolean isSelect = CommandAddresses.isSelect(asdu);
+        if (isSelect && selection != null && !selection.hasEnded) {
+            submitOperation(selection, asdu);
+            return true;
+        }
+        String permitId = isSelect || selection == null ? null : selection.permitId;
+        boolean canStart = (isSelect
+                        || (selections.isEmpty() && target.station().usesDirectExecute()))
+                && operations.stream().filter(operation -> !operation.hasEnded).count() < MAX_OPERATIONS;
+        if (permitId == null && !canStart) {
+            return false;
+        }
+        // The ASDU's originator address and time tag let an auditor find the command in the SCADA's own log.
+        String requestId = requestIdGenerator.get() + "-" + HexFormat.of().formatHex(asdu.getBytes());
+        Operation operation = new Operation(
+                asdu,
+                new Request.ProxyCommand(
+                        requestId,
+                        device,
+                        action,
+                        target.isSynchronizeAddress() && action == Action.CLOSE,
+                        !isSelect,
+                        permitId,
+                        arrival.stationEpoch(),
+                        arrival.stationClockMs() + PermitRecord.Delivery.WINDOW_MS));
+        if (selection != null) {
+            confirmOperation(selection, !selection.hasEnded);
+            operations.remove(selection);
+            operation.selectRequestId = selection.command.requestId();
+        }
+        operations.add(operation);
+        submitOperation(operation, asdu);
+        return true;
+    }
+
+    /** Confirms the execute that caused {@code delivered}: it will run even if the leader's reply is lost. */
+    void acceptDelivery(FieldCommand delivered) {
+        for (Operation operation : operations) {
+            Request.ProxyCommand command = operation.command;
+            if (command.dispatch()
+                    && command.device().equals(delivered.device())
+                    && command.action() == delivered.action()
+                    && command.deadlineStationClockMs() == delivered.deadlineStationClockMs()) {
+                confirmOperation(operation, true);
+                return;
+            }
+        }
+    }
+
+    /** Confirms nothing, because an execute that the leader has already received may still run. */
+    void endOperations() {
+        operations.forEach(operation -> operation.unconfirmed.clear());
+        List.copyOf(operations).forEach(this::endOperation);
+    }
+
+    private void submitOperation(Operation operation, RawAsdu asdu) {
+        if (operation.unconfirmed.isEmpty()) {
+            operation.timeout = loop.schedule(CONFIRMATION_TIMEOUT_NS, () -> endOperation(operation));
+            client.submitCommand(operation.command, result -> loop.execute(() -> acceptResult(operation, result)));
+        }
+        operation.unconfirmed.add(asdu);
+    }
+
+    private void acceptResult(Operation operation, ProxyResult result) {
+        if (!operations.contains(operation)) {
+            return;
+        }
+        PermitState state = result.permitState();
+        if (state == null) {
+            endOperation(operation);
+        } else if (operation.command.dispatch()) {
+            confirmOperation(operation, true);
+            if (state != PermitState.DISPATCHED) {
+                replySender.accept(
+                        operation.asdu.createReply(Cause.ACTIVATION_TERMINATION, state != PermitState.COMPLETED));
+                endOperation(operation);
+            }
+        } else {
+            operation.permitId = result.permitId();
+            operation.hasEnded |= state != PermitState.ISSUED;
+            confirmOperation(operation, !operation.hasEnded);
+            if (operation.hasEnded) {
+                client.releaseRequest(operation.command.requestId());
+            }
+        }
+    }
+
+    private void confirmOperation(Operation operation, boolean isPositive) {
+        operation.timeout.cancel();
+        operation.unconfirmed.forEach(asdu -> replySender.accept(asdu.createConfirmation(isPositive)));
+        operation.unconfirmed.clear();
+        if (operation.selectRequestId != null) {
+            client.releaseRequest(operation.selectRequestId);
+            operation.selectRequestId = null;
+        }
+    }
+
+    private void endOperation(Operation operation) {
+        confirmOperation(operation, false);
+        operations.remove(operation);
+        client.releaseRequest(operation.command.requestId());
+    }
+}

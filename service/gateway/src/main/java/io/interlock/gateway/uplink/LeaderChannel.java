@@ -1,0 +1,27 @@
+package io.interlock.gateway.uplink;
+
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.transport.EventLoop;
+
+/** Messages to and from the current leader, for the components that keep a state of their own in step with it. */
+public interface LeaderChannel {
+    /** Runs on the channel's event loop. */
+    interface Listener {
+        /** The leader may lack every message that was sent before. */
+        void onNewLeader();
+
+        void onMessage(ReplicaToGateway message);
+    }
+
+    EventLoop getLoop();
+
+    /** Drops {@code message} if there is no leader. Call it on the event loop. */
+    void sendToLeader(GatewayToReplica message);
+
+    /** Reports a connection without data transfer as a link to {@code station}. Call it on the event loop. */
+    void setStandby(String station, boolean isStandby);
+
+    /** Returns whether no leader has been heard for longer than a failover takes. Thread-safe. */
+    boolean isLeaderless();
+}

@@ -1,0 +1,179 @@
+package io.interlock.replica.field;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.protocol.gateway.ConnectionState;
+import io.interlock.protocol.gateway.ConnectionState.Phase;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses, for one term, the gateway that holds the single active connection of one outstation.
+ *
+ * <p>The latest STARTDT wins, as it does in the outstation. A gateway is deactivated only after its successor has
+ * started, so an outstation that answers nobody causes no series of takeovers. Safety does not rest on the choice.
+ */
+final class ActiveGatewaySelector {
+    /** The time that a gateway gets to start before another one is tried. */
+    private static final long START_TIMEOUT_NS = MILLISECONDS.toNanos(1_500);
+
+    /** A restarting outstation closes the standby connection too within this time. */
+    private static final long SURVIVAL_PERIOD_NS = MILLISECONDS.toNanos(500);
+
+    private static final long EVICTION_WINDOW_NS = SECONDS.toNanos(60);
+
+    private final Environment environment;
+    private final Map<String, Member> membersByGateway = new TreeMap<>();
+    private List<String> stations = List.of();
+    private boolean isProxied;
+    private @Nullable Timestamp pendingStart;
+
+    /** The standby at the time when the outstation ended the active connection, until it is known to have survived. */
+    private @Nullable Timestamp suspectedEviction;
+
+    private @Nullable Long lastEvictionNs;
+
+    /** The leader's state and its connections to the gateways. */
+    interface Environment {
+        boolean isStationFresh(String station);
+
+        boolean isGatewayResponsive(String gateway);
+
+        /** Returns whether a gateway of {@code station} may still tell a new leader that it is active. */
+        boolean isAwaitingGateway(String station);
+
+        boolean hasForeignMaster(String station);
+
+        void reportForeignMaster(String station);
+
+        void sendActivation(String gateway, String station, boolean isActive);
+    }
+
+    private record Timestamp(String gateway, long timeNs) {}
+
+    private static final class Member {
+        final String gateway;
+        final Phase phase;
+        final long startNs;
+        boolean isDeactivationSent;
+
+        Member(String gateway, Phase phase, long startNs) {
+            this.gateway = gateway;
+            this.phase = phase;
+            this.startNs = startNs;
+        }
+    }
+
+    ActiveGatewaySelector(Environment environment) {
+        this.environment = environment;
+    }
+
+    void applyState(String gateway, ConnectionState state, long nowNs) {
+        stations = state.stations();
+        isProxied = state.isProxied();
+        Phase phase = state.phase();
+        Member previous = membersByGateway.put(gateway, new Member(gateway, phase, nowNs - state.timeSinceStartNs()));
+        if (phase.isStarted() && isAbout(suspectedEviction, gateway)) {
+            countEviction(nowNs);
+        }
+        if (phase.isStarted() || !phase.isConnected()) {
+            clearTimestamps(gateway);
+        }
+        if (phase == Phase.ENDED_BY_STATION && previous != null && findActiveMember() == null && pendingStart == null) {
+            Member standby = findStandbyMember();
+            suspectedEviction = standby == null ? null : new Timestamp(standby.gateway, nowNs);
+        }
+    }
+
+    void removeGateway(String gateway) {
+        membersByGateway.remove(gateway);
+        clearTimestamps(gateway);
+    }
+
+    /** Sends the activations that are due. Call it after each change, and several times a second. */
+    void updateSelection(long nowNs) {
+        if (suspectedEviction != null && nowNs - suspectedEviction.timeNs() >= SURVIVAL_PERIOD_NS) {
+            countEviction(nowNs);
+        }
+        if (pendingStart != null && nowNs - pendingStart.timeNs() < START_TIMEOUT_NS) {
+            return;
+        }
+        Member active = findActiveMember();
+        if (active != null && !hasFailed(active)) {
+            deactivateOthers(active);
+            return;
+        }
+        Member standby = findStandbyMember();
+        if (standby != null && !isStartWithheld(nowNs)) {
+            pendingStart = new Timestamp(standby.gateway, nowNs);
+            environment.sendActivation(standby.gateway, stations.getFirst(), true);
+        }
+    }
+
+    /** A stale station whose data still flows has a busy link, which a takeover would only load further. */
+    private boolean hasFailed(Member active) {
+        return (active.phase == Phase.SILENT || !environment.isGatewayResponsive(active.gateway))
+                && stations.stream().noneMatch(environment::isStationFresh);
+    }
+
+    private boolean isStartWithheld(long nowNs) {
+        boolean mayHaveForeignMaster = (suspectedEviction != null && hasRecentEviction(nowNs))
+                || stations.stream().anyMatch(environment::hasForeignMaster);
+        return (mayHaveForeignMaster && !isProxied) || stations.stream().anyMatch(environment::isAwaitingGateway);
+    }
+
+    private void deactivateOthers(Member active) {
+        for (Member member : membersByGateway.values()) {
+            if (!member.equals(active) && !member.isDeactivationSent) {
+                member.isDeactivationSent = true;
+                environment.sendActivation(member.gateway, stations.getFirst(), false);
+            }
+        }
+    }
+
+    private void countEviction(long nowNs) {
+        boolean isRepeated = hasRecentEviction(nowNs);
+        suspectedEviction = null;
+        lastEvictionNs = isRepeated ? null : nowNs;
+        if (isRepeated) {
+            stations.forEach(environment::reportForeignMaster);
+        }
+    }
+
+    private boolean hasRecentEviction(long nowNs) {
+        return lastEvictionNs != null && nowNs - lastEvictionNs <= EVICTION_WINDOW_NS;
+    }
+
+    private @Nullable Member findActiveMember() {
+        Member latest = null;
+        for (Member member : membersByGateway.values()) {
+            if (member.phase.isStarted() && (latest == null || member.startNs - latest.startNs > 0)) {
+                latest = member;
+            }
+        }
+        return latest;
+    }
+
+    private @Nullable Member findStandbyMember() {
+        return membersByGateway.values().stream()
+                .filter(member -> member.phase == Phase.STANDBY && environment.isGatewayResponsive(member.gateway))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void clearTimestamps(String gateway) {
+        if (isAbout(pendingStart, gateway)) {
+            pendingStart = null;
+        }
+        if (isAbout(suspectedEviction, gateway)) {
+            suspectedEviction = null;
+        }
+    }
+
+    private static boolean isAbout(@Nullable Timestamp timestamp, String gateway) {
+        return timestamp != null && timestamp.gateway().equals(gateway);
+    }
+}

@@ -1,0 +1,130 @@
+package io.interlock.systemtests.proxy;
+
+import static io.interlock.core.model.Position.CLOSED;
+import static io.interlock.core.model.Position.OPEN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.Submission;
+import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.InterlockState;
+import io.interlock.gateway.Gateway;
+import io.interlock.gateway.GatewayConfiguration;
+import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.protocol.codec.Json;
+import io.interlock.replica.simulation.SimulatedReplica;
+import io.interlock.replica.simulation.SimulatedReplicaGroup;
+import io.interlock.systemtests.simulation.CommittedLog;
+import io.interlock.transport.Identity;
+import io.interlock.transport.simulation.SimulatedProcess;
+import io.interlock.transport.simulation.SimulatedWorld;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The production replicas and two gateways on a simulated clock, with one {@link SingleMasterOutstation}.
+ *
+ * <pre>
+ * source -- bus --/ SPARE (1) -- stub     bus --[FEEDER (2)]-- load     bus --/ EARTH (3)
+ * </pre>
+ */
+abstract class AbstractOutstationTest {
+    static final String PROXY_USER = "carol";
+
+    final SimulatedWorld world = new SimulatedWorld(1);
+    final SimulatedReplicaGroup group = new SimulatedReplicaGroup(
+            world,
+            3,
+            new TestNetworkBuilder()
+                    .addSource("source", "bus")
+                    .addBreaker("SPARE", "bus", "stub", OPEN)
+                    .addBreaker("FEEDER", "bus", "town", CLOSED)
+                    .addLoad("load", "town")
+                    .addEarthingSwitch("EARTH", "bus", OPEN)
+                    .buildDefinition(),
+            RuleModes.DEFAULTS);
+    final SingleMasterOutstation outstation = new SingleMasterOutstation(world.startProcess("rtu"));
+    final Map<String, SimulatedProcess> gateways = new HashMap<>();
+
+    final CommittedLog log = new CommittedLog(world, group.getInitialSnapshot(), List.of());
+    String allowedClient = "127.0.0.1";
+
+    @TempDir
+    Path directory;
+
+    /** {@code settings} are JSON members of the station, in which GATEWAY stands for the gateway's id. */
+    void startGateways(String settings) throws IOException {
+        group.addObserver(log);
+        Files.writeString(directory.resolve("points.csv"), """
+                station,point,type,common_address,address,command_address
+                A,SPARE,double,5,1,17
+                A,FEEDER,double,5,2,18
+                A,EARTH,double,5,3,19
+                A,tap changer,pass_through,5,,32
+                """);
+        Map<String, String> replicas = group.getReplicas().stream()
+                .collect(Collectors.toMap(SimulatedReplica::getId, SimulatedReplica::getGatewayAddress));
+        for (String id : List.of("g1", "g2")) {
+            Path file = Files.writeString(directory.resolve("iec104.json"), """
+                    {"pointList": "points.csv", "proxy": {"user": "%s", "allowedClients": ["%s"]},
+                     "stations": [{"station": "A", "address": "%s", "requireVerified": false, %s}]}
+                    """.formatted(
+                            PROXY_USER,
+                            allowedClient,
+                            SingleMasterOutstation.ADDRESS,
+                            settings.replace("GATEWAY", id).replace('\'', '"')));
+            SimulatedProcess process = world.startProcess(id);
+            gateways.put(id, process);
+            Gateway.start(
+                    new GatewayConfiguration(
+                            id, directory, id + ":1", replicas, null, Json.read(file, Iec104Configuration.class), null),
+                    process,
+                    process.createNetwork(new Identity(Identity.Role.GATEWAY, id)),
+                    world.createRandom());
+        }
+        group.waitUntil("a ready cluster", group::areAllReady);
+        waitForBothLinks();
+    }
+
+    void waitForBothLinks() {
+        group.waitUntil(
+                "an active and a standby link",
+                () -> getLink().status() == StationLink.Status.FRESH
+                        && getLink().gateways().size() == 2);
+    }
+
+    StationLink getLink() {
+        return getState().getStationLink(0);
+    }
+
+    String getStandbyGateway() {
+        return getLink().activeGateway().equals("g1") ? "g2" : "g1";
+    }
+
+    /** Returns the state after all committed entries. */
+    InterlockState getState() {
+        return log.getState();
+    }
+
+    Decision getLastDecision() {
+        return log.listChanges(Decision.class).getLast();
+    }
+
+    Resource submitRequest(String user, Request request) {
+        return group.awaitResult(group.getLeader().getService().submitRequest(new Submission(user, request)));
+    }
+
+    void runForMs(long durationMs) {
+        world.runFor(MILLISECONDS.toNanos(durationMs));
+    }
+}
