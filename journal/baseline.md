@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `8200ad374851593b9fa2b9e6e8071b422f140a2d`, the first on which the whole main job was
+The baseline is commit `8200ad374851593b9fa2b9e6e8071b422f140a2d`, the first on which the whole main job was
 checked end to end. Later versions are timed against it.
 
 One run each, with the whole cluster and the load generator on one 8-core AMD EPYC virtual machine. A 1 KB synchronous
@@ -42,9 +42,10 @@ version's own tools would compare the tools too.
 | Today's `bench --cluster` against the baseline's `up` | Works. The update rate was infinite, because the old simulator's counters have no time |
 | Today's benchmarks, with the baseline's jars first on the class path | Works for the core. In `FailoverBenchmark` no replica started with all jars of both versions, and the workload did not start with none of today's core |
 | Branches for the baseline in today's benchmarks | Not built: they would stay in the code for one old commit |
-| A patch on the baseline that adds only what the benchmarks call | Chosen: `benchmarks/baseline.patch`. The tag never changes, so the patch always applies |
+| A patch on the baseline that adds only what the benchmarks call | Chosen: `benchmarks/baseline.patch`. The commit never changes, so the patch always applies |
 
-`scripts/compare` combines the first two with the patch. Each version keeps its own simulator, JVM options and
+`scripts/compare` combines the first two with the patch. Packages moved after 1.0.0, so the baseline gets the benchmark
+classes of that release. Each version keeps its own simulator, JVM options and
 `GatewayBenchmark`, whose load is the same. `ConnectivityBenchmark` cannot run on the baseline, whose `PathSearch` has other
 parameters; its reference is DTree in the same JMH run. `VoidingRateTest` is the same file in both versions.
 
