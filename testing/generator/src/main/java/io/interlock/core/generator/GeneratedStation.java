@@ -72,8 +72,8 @@ final class GeneratedStation {
         for (int index = 0; index < count; index++) {
             String bay = "T" + ++transformerCount;
             List<String> windings = List.of(
-                    getYard(primaryKv).addCircuit(bay, Circuit.Kind.FEEDER),
-                    getYard(secondaryKv).addCircuit(bay, Circuit.Kind.FEEDER));
+                    getYard(primaryKv).addCircuit(bay, BayConnection.Kind.FEEDER),
+                    getYard(secondaryKv).addCircuit(bay, BayConnection.Kind.FEEDER));
             model.addTransformer(new Branch(id + "." + bay, name + " " + bay, windings));
         }
     }
@@ -81,7 +81,7 @@ final class GeneratedStation {
     void addSource(int nominalKv, @Nullable String externalNetwork) {
         String bay = "G" + ++sourceCount;
         String description = externalNetwork == null ? "generator " + bay : "infeed from " + externalNetwork;
-        String terminal = getYard(nominalKv).addCircuit(bay, Circuit.Kind.INFEED);
+        String terminal = getYard(nominalKv).addCircuit(bay, BayConnection.Kind.INFEED);
         model.addSource(new Source(id + "." + bay, name + " " + description, terminal, externalNetwork));
     }
 
@@ -104,22 +104,22 @@ final class GeneratedStation {
         double sample = MEDIAN_LOAD_COUNT * StrictMath.pow(sizeQuantile / (1 - sizeQuantile), LOAD_COUNT_SPREAD);
         int loadCount = Math.clamp(Math.round(sample), 1, MAX_LOAD_COUNT);
         addTransformers(loadCount <= 3 ? 1 : 2 + loadCount / 16, REGIONAL_KV, DISTRIBUTION_KV);
-        addLoad("F1", Circuit.Kind.FEEDER);
+        addLoad("F1", BayConnection.Kind.FEEDER);
         for (int number = 2; number <= loadCount; number++) {
             String bay = "F" + number;
             if (random.nextDouble() < DOUBLY_FED_PROBABILITY) {
-                distributionYard.addParallelCircuit(bay + "B", addLoad(bay, Circuit.Kind.FEEDER));
+                distributionYard.addParallelCircuit(bay + "B", addLoad(bay, BayConnection.Kind.FEEDER));
             } else {
                 addLoad(
                         bay,
                         random.nextDouble() < LOAD_BREAK_PROBABILITY
-                                ? Circuit.Kind.LOAD_BREAK_FEEDER
-                                : Circuit.Kind.FEEDER);
+                                ? BayConnection.Kind.LOAD_BREAK_FEEDER
+                                : BayConnection.Kind.FEEDER);
             }
         }
     }
 
-    private String addLoad(String bay, Circuit.Kind kind) {
+    private String addLoad(String bay, BayConnection.Kind kind) {
         String terminal = distributionYard.addCircuit(bay, kind);
         model.addLoad(new Load(id + "." + bay, name + " feeder " + bay, terminal));
         return terminal;

@@ -1,8 +1,8 @@
 package io.interlock.core.generator;
 
-import static io.interlock.core.generator.Circuit.State.EARTHED;
-import static io.interlock.core.generator.Circuit.State.IN_SERVICE;
-import static io.interlock.core.generator.Circuit.State.STANDBY;
+import static io.interlock.core.generator.BayConnection.State.EARTHED;
+import static io.interlock.core.generator.BayConnection.State.IN_SERVICE;
+import static io.interlock.core.generator.BayConnection.State.STANDBY;
 import static io.interlock.core.generator.GeneratedStation.BACKBONE_KV;
 import static io.interlock.core.generator.GeneratedStation.REGIONAL_KV;
 import static io.interlock.core.generator.Geography.NO_STATION;
@@ -103,7 +103,7 @@ public final class GridGenerator {
         if (neighbor == NO_STATION || random.nextDouble() >= CROSS_LINE_PROBABILITY) {
             return;
         }
-        Circuit.State state = random.nextDouble() < EARTHED_PROBABILITY ? EARTHED : IN_SERVICE;
+        BayConnection.State state = random.nextDouble() < EARTHED_PROBABILITY ? EARTHED : IN_SERVICE;
         int tap = geography.findNeighbor(index, random.nextBoolean() ? 1 : -1, 1);
         if (tap != NO_STATION && random.nextDouble() < TAP_PROBABILITY) {
             addLine(REGIONAL_KV, state, index, neighbor, tap);
@@ -129,12 +129,16 @@ public final class GridGenerator {
         }
     }
 
-    private void addLine(int nominalKv, Circuit.State state, int... stationIndexes) {
+    private void addLine(int nominalKv, BayConnection.State state, int... stationIndexes) {
         addBranch("L" + ++lineCount, nominalKv, state, state, stationIndexes);
     }
 
     private void addBranch(
-            String id, int nominalKv, Circuit.State firstEnd, Circuit.State otherEnds, int... stationIndexes) {
+            String id,
+            int nominalKv,
+            BayConnection.State firstEnd,
+            BayConnection.State otherEnds,
+            int... stationIndexes) {
         List<String> nodes = new ArrayList<>();
         List<String> stationNames = new ArrayList<>();
         for (int index : stationIndexes) {

@@ -37,7 +37,7 @@ final class Switchyard {
     private final ModelBuilder model;
     private final String station;
     private final int nominalKv;
-    private final List<Circuit> circuits = new ArrayList<>();
+    private final List<BayConnection> circuits = new ArrayList<>();
 
     Switchyard(ModelBuilder model, String station, int nominalKv) {
         this.model = model;
@@ -46,29 +46,29 @@ final class Switchyard {
     }
 
     /** Adds a bay in service and returns the id of its new terminal node. */
-    String addCircuit(String bay, Circuit.Kind kind) {
+    String addCircuit(String bay, BayConnection.Kind kind) {
         String terminal = addNode(bay, null);
-        circuits.add(new Circuit(bay, terminal, kind, Circuit.State.IN_SERVICE));
+        circuits.add(new BayConnection(bay, terminal, kind, BayConnection.State.IN_SERVICE));
         return terminal;
     }
 
     /** Adds a second bay that feeds the existing node {@code terminal}. */
     void addParallelCircuit(String bay, String terminal) {
-        circuits.add(new Circuit(bay, terminal, Circuit.Kind.FEEDER, Circuit.State.IN_SERVICE));
+        circuits.add(new BayConnection(bay, terminal, BayConnection.Kind.FEEDER, BayConnection.State.IN_SERVICE));
     }
 
     /** Adds a line bay with a voltage sensor and returns the id of its new terminal node. */
-    String addLineEnd(String line, Circuit.State state) {
+    String addLineEnd(String line, BayConnection.State state) {
         String terminal = addNode(line, null);
         addSensor(line, terminal);
-        circuits.add(new Circuit(line, terminal, Circuit.Kind.FEEDER, state));
+        circuits.add(new BayConnection(line, terminal, BayConnection.Kind.FEEDER, state));
         return terminal;
     }
 
     /** Whether the circuits fit {@code layout}. A standby circuit needs a breaker of its own. */
     boolean supportsLayout(Layout layout) {
         boolean canShareBreakers = circuits.size() >= MIN_CIRCUITS_FOR_SHARED_BREAKERS
-                && circuits.stream().noneMatch(circuit -> circuit.state() == Circuit.State.STANDBY);
+                && circuits.stream().noneMatch(circuit -> circuit.state() == BayConnection.State.STANDBY);
         return switch (layout) {
             case SINGLE_BUS, DOUBLE_BUSBAR -> true;
             case RING -> canShareBreakers && circuits.size() <= MAX_RING_CIRCUITS;
@@ -149,23 +149,23 @@ final class Switchyard {
         addSwitch(bay, "Q2", DISCONNECTOR, secondNode, secondInner, true);
     }
 
-    private void addFeederBay(Circuit circuit, List<String> busbars, int selectedBusbarIndex) {
+    private void addFeederBay(BayConnection circuit, List<String> busbars, int selectedBusbarIndex) {
         String bay = circuit.bay();
         String busbarSide = addNode(bay + ".n1", null);
         for (int index = 0; index < busbars.size(); index++) {
-            boolean closed = index == selectedBusbarIndex && circuit.state() != Circuit.State.EARTHED;
+            boolean closed = index == selectedBusbarIndex && circuit.state() != BayConnection.State.EARTHED;
             addSwitch(bay, "Q" + (index + 1), DISCONNECTOR, busbars.get(index), busbarSide, closed);
         }
-        SwitchKind kind = circuit.kind() == Circuit.Kind.LOAD_BREAK_FEEDER ? LOAD_BREAK_SWITCH : BREAKER;
-        addSwitch(bay, "Q0", kind, busbarSide, addJunction(circuit), circuit.state() == Circuit.State.IN_SERVICE);
+        SwitchKind kind = circuit.kind() == BayConnection.Kind.LOAD_BREAK_FEEDER ? LOAD_BREAK_SWITCH : BREAKER;
+        addSwitch(bay, "Q0", kind, busbarSide, addJunction(circuit), circuit.state() == BayConnection.State.IN_SERVICE);
     }
 
     /** Adds the outgoing disconnector and earthing switch of {@code circuit}, and returns the node inside them. */
-    private String addJunction(Circuit circuit) {
-        boolean earthed = circuit.state() == Circuit.State.EARTHED;
+    private String addJunction(BayConnection circuit) {
+        boolean earthed = circuit.state() == BayConnection.State.EARTHED;
         String junction = addNode(circuit.bay() + ".n2", null);
         addSwitch(circuit.bay(), "Q9", DISCONNECTOR, junction, circuit.terminalNode(), !earthed);
-        if (circuit.kind() != Circuit.Kind.INFEED) {
+        if (circuit.kind() != BayConnection.Kind.INFEED) {
             addSwitch(circuit.bay(), "Q8", EARTHING_SWITCH, circuit.terminalNode(), null, earthed);
         }
         return junction;

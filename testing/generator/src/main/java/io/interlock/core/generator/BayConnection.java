@@ -6,7 +6,7 @@ package io.interlock.core.generator;
  * @param bay the bay's name, unique in the switchyard
  * @param terminalNode the id of the node on the outgoing side of the bay
  */
-record Circuit(String bay, String terminalNode, Kind kind, State state) {
+record BayConnection(String bay, String terminalNode, Kind kind, State state) {
     /** Selects the devices of the bay. */
     enum Kind {
         /** A breaker, and an earthing switch on the terminal. */
