@@ -239,13 +239,9 @@ public final class GridModel {
         return nodeCustomers.getMembers(node);
     }
 
-    /** Returns what the sensor {@code point} reads at nominal voltage. A stored model may give that voltage in volts. */
+    /** Returns what the sensor {@code point} reads at nominal voltage. */
     public double getSensorNominalKv(int point) {
-        double nominal = getNode(getNode1(point)).nominalKv();
-        double lineKv = nominal > ModelDefinition.MAX_NOMINAL_KV ? nominal / 1000 : nominal;
-        return definition.voltageSensors().get(point - getSwitchCount()).phaseToEarth()
-                ? lineKv / Math.sqrt(3)
-                : lineKv;
+        return definition.voltageSensors().get(point - getSwitchCount()).computeNominalKv(getNode(getNode1(point)));
     }
 
     public IntList getNodeSources(int node) {

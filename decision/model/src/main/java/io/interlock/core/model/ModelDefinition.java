@@ -111,5 +111,11 @@ public record ModelDefinition(
         public VoltageSensor(String id, @Nullable String name, String node) {
             this(id, name, node, false);
         }
+
+        /** Returns what this sensor reads if {@code location}, its node, has nominal voltage. A stored model may give that in volts. */
+        public double computeNominalKv(Node location) {
+            double lineKv = location.nominalKv() > MAX_NOMINAL_KV ? location.nominalKv() / 1000 : location.nominalKv();
+            return phaseToEarth ? lineKv / Math.sqrt(3) : lineKv;
+        }
     }
 }

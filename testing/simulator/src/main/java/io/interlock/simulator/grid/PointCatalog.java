@@ -50,7 +50,7 @@ public final class PointCatalog {
         for (ModelDefinition.VoltageSensor definition : model.voltageSensors()) {
             ModelDefinition.Node node = getElement(nodes, "node", definition.node());
             int indexInStation = getPoints(node.station()).size();
-            int nominalVolts = convertToVolts(node.nominalKv());
+            int nominalVolts = convertToVolts(definition.computeNominalKv(node));
             Sensor sensor =
                     new Sensor(definition.id(), node.station(), points.size(), indexInStation, node.id(), nominalVolts);
             sensors.put(sensor.id(), sensor);
