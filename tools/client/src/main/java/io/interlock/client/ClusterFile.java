@@ -3,6 +3,8 @@ package io.interlock.client;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.interlock.core.InvalidInputException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,16 @@ public record ClusterFile(
 
     public List<String> getReplicaUrls() {
         return replicas.stream().map(Replica::url).toList();
+    }
+
+    /** Returns the proxy addresses of each station that has any. */
+    public Map<String, List<String>> listProxyAddresses() {
+        Map<String, List<String>> addressesByStation = new LinkedHashMap<>();
+        gateways.forEach(gateway -> gateway.proxyAddresses()
+                .forEach((station, address) -> addressesByStation
+                        .computeIfAbsent(station, key -> new ArrayList<>())
+                        .add(address)));
+        return addressesByStation;
     }
 
     public String getToken(String userId) {

@@ -20,9 +20,8 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/** A {@link ScadaMaster} for each of several simulated stations, on real threads and plaintext sockets. */
+/** A {@link ScadaMaster} for each of several simulated stations, on real threads and sockets. */
 public final class ScadaSystem implements AutoCloseable {
     private static final int STATIONS_PER_THREAD = 150;
     private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
@@ -31,15 +30,16 @@ public final class ScadaSystem implements AutoCloseable {
     private final Map<String, ScadaMaster> mastersByStation = new LinkedHashMap<>();
     private final Map<String, Control> controlsByDevice = new HashMap<>();
 
-    private record Control(String station, ScadaMaster master, PointAddress point) {}
+    private record Control(ScadaMaster master, PointAddress point) {}
 
     /** Dials {@code addressesByStation}. {@code listenerFactory} returns the consumer of a station's ASDUs. */
     public ScadaSystem(
             ModelDefinition model,
+            Network network,
             Map<String, List<String>> addressesByStation,
             Function<String, Consumer<byte[]>> listenerFactory) {
         PointList pointList = PointListGenerator.generatePointList(model);
-        Network network = NettyNetwork.createPlain();
+
         addressesByStation.forEach((stationId, addresses) -> {
             if (mastersByStation.size() % STATIONS_PER_THREAD == 0) {
                 loops.add(new NettyEventLoop("scada-" + loops.size()));
@@ -48,9 +48,19 @@ public final class ScadaSystem implements AutoCloseable {
             ScadaMaster master =
                     new ScadaMaster(loops.getLast(), network, addresses, station, listenerFactory.apply(stationId));
             mastersByStation.put(stationId, master);
-            station.points()
-                    .forEach(point -> controlsByDevice.put(point.point(), new Control(stationId, master, point)));
+            station.points().forEach(point -> controlsByDevice.put(point.point(), new Control(master, point)));
         });
+    }
+
+    /** Dials plaintext proxies, discards their monitoring data, and returns once each station has answered. */
+    public static ScadaSystem connectToProxies(ModelDefinition model, Map<String, List<String>> addressesByStation) {
+        if (addressesByStation.isEmpty()) {
+            throw new InvalidInputException("the cluster has no SCADA proxy; start it with --scada-proxy");
+        }
+        ScadaSystem system =
+                new ScadaSystem(model, NettyNetwork.createPlain(), addressesByStation, station -> asdu -> {});
+        system.waitUntilReady();
+        return system;
     }
 
     public void waitUntilReady() {
@@ -58,7 +68,8 @@ public final class ScadaSystem implements AutoCloseable {
         mastersByStation.forEach((station, master) -> {
             while (!master.isReady()) {
                 if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
-                    throw new InvalidInputException("no proxy of station '%s' answered within %d s"
+                    close();
+                    throw new InvalidInputException("no address of station '%s' answered within %d s"
                             .formatted(station, START_TIMEOUT.toSeconds()));
                 }
                 LockSupport.parkNanos(MILLISECONDS.toNanos(20));
@@ -66,10 +77,8 @@ public final class ScadaSystem implements AutoCloseable {
         });
     }
 
-    /** Returns the station of {@code device}, or null if this system has no master for it. */
-    public @Nullable String findStation(String device) {
-        Control control = controlsByDevice.get(device);
-        return control == null ? null : control.station();
+    public boolean hasDevice(String device) {
+        return controlsByDevice.containsKey(device);
     }
 
     public ScadaMaster.Responses sendCommand(

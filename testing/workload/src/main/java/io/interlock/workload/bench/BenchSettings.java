@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param restoration null for routine switching
  * @param leaderKillSeconds the time from the start of the measurement at which the leader is killed, or null
+ * @param usesScadaProxy whether the operators select and execute through the SCADA proxies
  */
 public record BenchSettings(
         WorkloadSettings workload,
@@ -22,7 +23,8 @@ public record BenchSettings(
         @Nullable RestorationSettings restoration,
         int warmUpSeconds,
         int durationSeconds,
-        @Nullable Integer leaderKillSeconds) {
+        @Nullable Integer leaderKillSeconds,
+        boolean usesScadaProxy) {
     public static final int STORM_UPDATE_RATE = 150_000;
 
     public BenchSettings {

@@ -77,6 +77,7 @@ public final class Benchmark {
                 Workload workload = new Workload(
                         settings.workload(),
                         settings.restoration(),
+                        settings.usesScadaProxy(),
                         cluster,
                         client,
                         simulator,

@@ -33,6 +33,7 @@ public final class Demo {
     private final SimulatorClient simulator;
     private final Narrator narrator;
     private final OperatorActions actions;
+    private final ScadaScene scadaScene;
     private final StormScene stormScene;
     private final List<String> tieBreakers;
 
@@ -41,6 +42,7 @@ public final class Demo {
         this.narrator = narrator;
         var model = simulator.getModel();
         actions = new OperatorActions(cluster, client, model, narrator);
+        scadaScene = new ScadaScene(cluster, client, model, actions, narrator);
         stormScene = new StormScene(cluster, client, simulator, narrator);
         tieBreakers = model.lines().stream()
                 .filter(line -> line.id().equals("TIE1"))
@@ -58,6 +60,7 @@ public final class Demo {
             showLaggingLink();
             showOpeningException();
             showOverride();
+            scadaScene.showProxy();
             stormScene.showLeaderKill();
             requireOutcome(simulator.getAccidents().count() == 0, "no accident in the field");
         } catch (DemoFailedException | CompletionException error) {

@@ -146,7 +146,7 @@ final class OperatorActions {
                 .toList();
     }
 
-    private void printAnswer(Answer answer) {
+    void printAnswer(Answer answer) {
         Decision decision = answer.decision();
         String request = "%s %s at %s"
                 .formatted(

@@ -34,7 +34,8 @@ final class StormScene {
             null,
             8,
             15,
-            LEADER_KILL_SECONDS);
+            LEADER_KILL_SECONDS,
+            false);
 
     private final Session session;
     private final Benchmark benchmark;

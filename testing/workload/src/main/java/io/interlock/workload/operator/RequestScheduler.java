@@ -29,12 +29,15 @@ final class RequestScheduler {
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final String requestIdPrefix = UUID.randomUUID() + "-";
     private final Function<String, Session> sessions;
+    private final @Nullable ScadaChannel scada;
     private final Consumer<Exchange> exchangeListener;
     private long requestCount;
     private int pendingCount;
     private boolean isStopping;
 
-    RequestScheduler(Function<String, Session> sessions, Consumer<Exchange> exchangeListener) {
+    RequestScheduler(
+            Function<String, Session> sessions, @Nullable ScadaChannel scada, Consumer<Exchange> exchangeListener) {
+        this.scada = scada;
         this.sessions = sessions;
         this.exchangeListener = exchangeListener;
     }
@@ -79,17 +82,33 @@ final class RequestScheduler {
 
     void sendRequest(Purpose purpose, String user, Request request, long scheduledTimeNs, Consumer<Exchange> callback) {
         pendingCount++;
-        callApi(sessions.apply(user), request).whenComplete((reply, error) -> {
-            long answerTimeNs = System.nanoTime();
-            executeTask(() -> {
-                Exchange exchange = new Exchange(
-                        purpose, user, request, scheduledTimeNs, answerTimeNs, getHttpStatus(error), reply);
-                exchangeListener.accept(exchange);
-                callback.accept(exchange);
-                pendingCount--;
-                terminateIfIdle();
+        boolean usesScada = purpose == Purpose.COMMAND || !(request instanceof Request.Command);
+        CompletableFuture<ScadaChannel.Confirmation> confirmation =
+                scada != null && usesScada ? scada.trySendRequest(request) : null;
+        if (confirmation == null) {
+            callApi(sessions.apply(user), request).whenComplete((reply, error) -> {
+                long answerTimeNs = System.nanoTime();
+                executeTask(() -> finishExchange(
+                        new Exchange(
+                                purpose, user, request, scheduledTimeNs, answerTimeNs, getHttpStatus(error), reply),
+                        callback));
             });
-        });
+        } else {
+            runAfter(confirmation, result -> {
+                int httpStatus = result.reply() == null ? ApiException.UNAVAILABLE : 200;
+                finishExchange(
+                        new Exchange(
+                                purpose, user, request, scheduledTimeNs, result.timeNs(), httpStatus, result.reply()),
+                        callback);
+            });
+        }
+    }
+
+    private void finishExchange(Exchange exchange, Consumer<Exchange> callback) {
+        exchangeListener.accept(exchange);
+        callback.accept(exchange);
+        pendingCount--;
+        terminateIfIdle();
     }
 
     void cancelPermit(String user, String permitId, long scheduledTimeNs, Runnable callback) {

@@ -26,6 +26,7 @@ public final class Workload implements AutoCloseable {
     private final OperatorContext context;
     private final Consumer<Exchange> exchangeListener;
     private final @Nullable Restoration restoration;
+    private final @Nullable ScadaChannel scada;
 
     /** Creates the workload of routine switching. */
     public Workload(
@@ -34,7 +35,7 @@ public final class Workload implements AutoCloseable {
             InterlockClient client,
             SimulatorClient simulator,
             Consumer<Exchange> exchangeListener) {
-        this(settings, null, cluster, client, simulator, exchangeListener);
+        this(settings, null, false, cluster, client, simulator, exchangeListener);
     }
 
     /**
@@ -44,6 +45,7 @@ public final class Workload implements AutoCloseable {
     public Workload(
             WorkloadSettings settings,
             @Nullable RestorationSettings restorationSettings,
+            boolean usesScadaProxy,
             ClusterFile cluster,
             InterlockClient client,
             SimulatorClient simulator,
@@ -61,9 +63,11 @@ public final class Workload implements AutoCloseable {
         while (clients.size() * COMMAND_RATE_PER_CLIENT < settings.commandRate()) {
             clients.add(InterlockClient.connect(cluster));
         }
+        scada = usesScadaProxy ? new ScadaChannel(cluster, client, model) : null;
         RequestScheduler scheduler = new RequestScheduler(
                 user -> clients.get(Math.floorMod(user.hashCode(), clients.size()))
                         .openSession(cluster.getToken(user)),
+                scada,
                 this::recordExchange);
         context = new OperatorContext(settings, scheduler, planner, random);
         restoration = restorationSettings == null
@@ -83,6 +87,9 @@ public final class Workload implements AutoCloseable {
         } finally {
             // The first client belongs to the caller.
             clients.stream().skip(1).forEach(InterlockClient::close);
+            if (scada != null) {
+                scada.close();
+            }
         }
     }
 

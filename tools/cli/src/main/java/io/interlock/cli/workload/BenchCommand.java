@@ -8,6 +8,7 @@ import io.interlock.client.InterlockClient;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.deployment.LocalCluster;
+import io.interlock.deployment.LocalClusterOptions;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.simulator.ControlMessages.Scenario;
 import io.interlock.protocol.simulator.ControlMessages.Settings;
@@ -108,6 +109,11 @@ public final class BenchCommand implements Subcommand {
             description = "Seed of the grid, the scenarios and the operators." + DEFAULT)
     long seed = WorkloadSettings.STORM.seed();
 
+    @Option(
+            names = "--scada-proxy",
+            description = "Switch through SCADA proxies, at all stations unless --iec104-stations is given.")
+    boolean usesScadaProxy;
+
     @Option(names = "--json", description = "Print the report as JSON.")
     boolean isJson;
 
@@ -156,8 +162,14 @@ public final class BenchCommand implements Subcommand {
             Path model =
                     modelFile != null ? modelFile : workspace.writeModel(GridGenerator.generate(stationCount, seed));
             printProgress("Starting a cluster in " + workspace.getClusterDirectory());
-            LocalCluster cluster =
-                    workspace.startCluster(localCluster.createOptions(model, workspace.getClusterDirectory()));
+            LocalClusterOptions options = localCluster
+                    .createOptions(model, workspace.getClusterDirectory())
+                    .withScadaProxy(usesScadaProxy);
+            if (usesScadaProxy
+                    && findMatchedOptions(Stream.of("--iec104-stations")).isEmpty()) {
+                options.withIec104Stations(Integer.MAX_VALUE);
+            }
+            LocalCluster cluster = workspace.startCluster(options);
             Map<String, Long> processIds = new LinkedHashMap<>();
             cluster.getProcesses().forEach((name, process) -> processIds.put(name, process.getPid()));
             return measureCluster(cluster.getClusterFile(), processIds, settings);
@@ -190,7 +202,8 @@ public final class BenchCommand implements Subcommand {
                 isRestoration ? restoration.createSettings() : null,
                 warmUpSeconds,
                 durationSeconds,
-                leaderKillSeconds);
+                leaderKillSeconds,
+                usesScadaProxy);
     }
 
     private int measureCluster(ClusterFile cluster, Map<String, Long> processIds, BenchSettings settings)

@@ -66,12 +66,14 @@ public final class DemoCommand implements Subcommand {
             narrator.printTitle("Network-wide switching interlock");
             narrator.printText(String.format(
                     Locale.ROOT,
-                    "Starting 3 replicas, 2 gateways and %,d simulated stations with %,d switches. Every answer below comes from the HTTP API of that cluster.",
+                    "Starting 3 replicas, 2 gateways and %,d simulated stations with %,d switches. Every answer below comes from that cluster.",
                     stationCount,
                     model.switches().size()));
             LocalCluster cluster = workspace.startCluster(
                     LocalClusterOptions.of(workspace.writeModel(model), workspace.getClusterDirectory())
-                            .withUpdateRate(CALM_UPDATE_RATE));
+                            .withUpdateRate(CALM_UPDATE_RATE)
+                            .withIec104Stations(1)
+                            .withScadaProxy(true));
             try (InterlockClient client = InterlockClient.connect(cluster.getClusterFile());
                     SimulatorClient simulator = new SimulatorClient(cluster.getClusterFile())) {
                 boolean isSuccess = new Demo(cluster.getClusterFile(), client, simulator, narrator).runScenes();

@@ -1,0 +1,111 @@
+package io.interlock.workload.operator;
+
+import io.interlock.client.ClusterFile;
+import io.interlock.client.InterlockClient;
+import io.interlock.client.Session;
+import io.interlock.core.api.Acknowledgement;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.DecisionPage;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.simulator.scada.ScadaMaster;
+import io.interlock.simulator.scada.ScadaMaster.Step;
+import io.interlock.simulator.scada.ScadaSystem;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the operators' requests as selects, executes and deselects through the SCADA proxies. A request counts as
+ * answered at its confirmation. The decision is then looked up, as an operator would in the console.
+ */
+public final class ScadaChannel implements AutoCloseable {
+    private final ScadaSystem scada;
+    private final Session session;
+    private final Map<String, Selection> selectionsByDevice = new ConcurrentHashMap<>();
+
+    /** A confirmation, with the logged reply to its request, or null if there is none. */
+    public record Confirmation(
+            long timeNs, boolean isPositive, @Nullable Resource reply) {}
+
+    private record Selection(
+            Request.Command command, @Nullable String permitId) {}
+
+    public ScadaChannel(ClusterFile cluster, InterlockClient client, ModelDefinition model) {
+        scada = ScadaSystem.connectToProxies(model, cluster.listProxyAddresses());
+        session = client.openSession(cluster.getToken(ClusterFile.PROXY_USER));
+    }
+
+    /** Returns null for a request that a SCADA cannot express, or whose device is already selected. */
+    public @Nullable CompletableFuture<Confirmation> trySendRequest(Request request) {
+        return switch (request) {
+            case Request.Command command -> trySelect(command);
+            case Request.Dispatch dispatch -> tryEndSelection(dispatch.permitId(), Step.EXECUTE);
+            case Request.CancelPermit cancellation -> tryEndSelection(cancellation.permitId(), Step.DESELECT);
+            default -> null;
+        };
+    }
+
+    @Override
+    public void close() {
+        scada.close();
+    }
+
+    private @Nullable CompletableFuture<Confirmation> trySelect(Request.Command command) {
+        if (command.dispatch()
+                || command.overrideId() != null
+                || !scada.hasDevice(command.device())
+                || selectionsByDevice.putIfAbsent(command.device(), new Selection(command, null)) != null) {
+            return null;
+        }
+        return sendStep(Step.SELECT, command).thenApply(confirmation -> {
+            if (confirmation.isPositive() && confirmation.reply() instanceof Decision decision) {
+                selectionsByDevice.put(command.device(), new Selection(command, decision.permitId()));
+            } else {
+                selectionsByDevice.remove(command.device());
+            }
+            return confirmation;
+        });
+    }
+
+    private @Nullable CompletableFuture<Confirmation> tryEndSelection(String permitId, Step step) {
+        for (Selection selection : selectionsByDevice.values()) {
+            if (permitId.equals(selection.permitId())) {
+                selectionsByDevice.remove(selection.command().device());
+                return sendStep(step, selection.command());
+            }
+        }
+        return null;
+    }
+
+    private CompletableFuture<Confirmation> sendStep(Step step, Request.Command command) {
+        ScadaMaster.Responses responses =
+                scada.sendCommand(step, command.device(), command.action() == Action.CLOSE, command.synchronize());
+        return responses.confirmation().thenCompose(response -> {
+            long timeNs = System.nanoTime();
+            boolean isPositive = response == ScadaMaster.Response.POSITIVE;
+            if (step == Step.DESELECT) {
+                return CompletableFuture.completedFuture(
+                        new Confirmation(timeNs, isPositive, isPositive ? new Acknowledgement(0) : null));
+            }
+            return session.searchDecisions(Map.of("device", command.device(), "limit", "4"))
+                    .handle((page, error) -> new Confirmation(
+                            timeNs,
+                            isPositive,
+                            page == null ? null : findDecision(page, responses.requestHex(), isPositive)));
+        });
+    }
+
+    /** A decision that differs from the confirmation came after the proxy's timeout, so it is no answer. */
+    private static @Nullable Decision findDecision(DecisionPage page, String requestHex, boolean isPositive) {
+        return page.decisions().stream()
+                .filter(decision -> decision.requestId().endsWith(requestHex)
+                        && (decision.outcome() != Outcome.REFUSED) == isPositive)
+                .findFirst()
+                .orElse(null);
+    }
+}
