@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.api.Resource;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.simulator.recording.FieldEvent;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Every reading that a decision takes as known was true at some instant of the preceding 2 s of true time. */
 final class FreshnessChecker implements PromiseChecker {
@@ -16,11 +18,19 @@ final class FreshnessChecker implements PromiseChecker {
     private static final long MAX_AGE_NS = SECONDS.toNanos(2) + FaultInjector.MAX_LATENCY_NS;
 
     private final Map<String, TreeMap<Long, String>> valuesByPoint = new TreeMap<>();
+    private final Predicate<String> isTravelHidden;
+
+    /** {@code isTravelHidden} selects the devices that indicate their previous position during travel. */
+    FreshnessChecker(Predicate<String> isTravelHidden) {
+        this.isTravelHidden = isTravelHidden;
+    }
 
     @Override
     public void checkFieldEvent(FieldEvent event, long timeNs) {
         if (event instanceof FieldEvent.DeviceChanged change) {
-            recordValue(change.device(), change.position().name(), timeNs);
+            if (change.position() != ControlMessages.Indication.INTERMEDIATE || !isTravelHidden.test(change.device())) {
+                recordValue(change.device(), change.position().name(), timeNs);
+            }
         } else if (event instanceof FieldEvent.SensorChanged change) {
             recordValue(change.sensor(), change.live() ? "LIVE" : "DEAD", timeNs);
         }

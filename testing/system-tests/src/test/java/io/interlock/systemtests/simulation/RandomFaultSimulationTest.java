@@ -8,15 +8,18 @@ import ch.qos.logback.classic.Logger;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -43,13 +46,23 @@ class RandomFaultSimulationTest {
 
     @Test
     void keepsEveryPromiseAndResumesAfterHealing() {
+        runSeeds(SEED_COUNT, seed -> Iec104Field.NONE);
+    }
+
+    /** 63 seeds cover every pair of behaviors once. */
+    @Test
+    void keepsEveryPromiseWithDeviatingOutstations(@TempDir Path directory) {
+        runSeeds(Integer.getInteger("simulation.seedCount", 63), seed -> Iec104Field.createMixed(seed, directory));
+    }
+
+    private static void runSeeds(int seedCount, LongFunction<Iec104Field> fieldFactory) {
         Map<Long, Throwable> failureBySeed = Collections.synchronizedMap(new TreeMap<>());
-        List<SimulationRun.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        List<SimulationRun.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
                 .parallel()
                 .boxed()
                 .flatMap(seed -> {
                     try {
-                        return Stream.of(SimulationRun.runSeed(seed, RuleModes.DEFAULTS));
+                        return Stream.of(SimulationRun.runSeed(seed, RuleModes.DEFAULTS, fieldFactory.apply(seed)));
                     } catch (AssertionError | RuntimeException e) {
                         failureBySeed.put(seed, e);
                         return Stream.empty();
@@ -69,13 +82,13 @@ class RandomFaultSimulationTest {
                 .sum();
         System.out.printf(
                 "%d seeds: %d terms, %d decisions, %d executed commands%n",
-                SEED_COUNT,
+                seedCount,
                 summaries.stream().mapToLong(SimulationRun.Summary::termCount).sum(),
                 summaries.stream()
                         .mapToLong(SimulationRun.Summary::decisionCount)
                         .sum(),
                 executedCommandCount);
-        assertThat(executedCommandCount).isGreaterThan(5L * (SEED_COUNT - 1));
+        assertThat(executedCommandCount).isGreaterThan(5L * (seedCount - 1));
     }
 
     @Test

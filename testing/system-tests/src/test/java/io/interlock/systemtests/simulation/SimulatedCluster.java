@@ -23,8 +23,10 @@ import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
 import io.interlock.transport.simulation.SimulatedProcess;
 import io.interlock.transport.simulation.SimulatedWorld;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.IntBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,13 +55,22 @@ final class SimulatedCluster {
     final Field field;
     final List<FieldEvent> fieldEvents = new ArrayList<>();
 
+    private final Iec104Field iec104;
     private final List<PromiseChecker> checkers;
     private final Map<String, SimulatedProcess> processByGateway = new TreeMap<>();
 
     SimulatedCluster(long seed, int replicaCount, RuleModes rules) {
+        this(seed, replicaCount, rules, Iec104Field.NONE);
+    }
+
+    SimulatedCluster(long seed, int replicaCount, RuleModes rules, Iec104Field iec104) {
+        this.iec104 = iec104;
         world = new SimulatedWorld(seed);
         group = new SimulatedReplicaGroup(world, replicaCount, MODEL, rules);
-        checkers = List.of(new FreshnessChecker(), new SingleUseChecker(), new AccidentChecker());
+        checkers = List.of(
+                new FreshnessChecker(device -> iec104.hidesTravel(device.substring(0, 1))),
+                new SingleUseChecker(),
+                new AccidentChecker());
         log = new CommittedLog(world, group.getInitialSnapshot(), checkers);
         group.addObserver(log);
         PointCatalog catalog = new PointCatalog(MODEL);
@@ -128,11 +139,22 @@ final class SimulatedCluster {
         processByGateway.put(gatewayId, process);
         Map<String, String> replicas = group.getReplicas().stream()
                 .collect(Collectors.toMap(SimulatedReplica::getId, SimulatedReplica::getGatewayAddress));
-        Gateway.start(
-                GatewayConfiguration.of(gatewayId, Path.of(""), gatewayId + ":1", replicas),
-                process,
-                process.createNetwork(new Identity(Identity.Role.GATEWAY, gatewayId)),
-                world.createRandom());
+        Network network = process.createNetwork(new Identity(Identity.Role.GATEWAY, gatewayId));
+        Gateway unused = new Gateway(
+                new GatewayConfiguration(
+                        gatewayId, Path.of(""), gatewayId + ":1", replicas, null, iec104.createConfiguration(), null),
+                new Gateway.Environment(
+                        process,
+                        List.of(process),
+                        network,
+                        network,
+                        world.createRandom(),
+                        this::getWallTime,
+                        new SimpleMeterRegistry()));
+    }
+
+    private Instant getWallTime() {
+        return Instant.parse("2027-01-01T00:00:00Z").plusNanos(world.getTimeNs());
     }
 
     /** Moves a device without a command, as a protection trip or a local operation does. */
@@ -162,7 +184,9 @@ final class SimulatedCluster {
         StationHost.start(
                 createFieldEnvironment(process),
                 List.of(stationId),
-                station -> new ProtobufStationDriver(station, network, gateways));
+                station -> iec104.behaviorsByStation().containsKey(stationId)
+                        ? iec104.createDriver(station, network, this::getWallTime)
+                        : new ProtobufStationDriver(station, network, gateways));
     }
 
     private SimulatorEnvironment createFieldEnvironment(SimulatedProcess process) {

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.archive.Archive;
 import io.interlock.archive.ArchiveEntry;
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
@@ -24,7 +26,9 @@ import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.simulator.recording.FieldEvent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /** One seed: load under faults, then a liveness phase in which the healed cluster must do its main job. */
@@ -36,18 +40,27 @@ final class SimulationRun {
             long eventCount, String archiveHash, long termCount, long decisionCount, long executedCommandCount) {}
 
     static Summary runSeed(long seed, RuleModes rules) {
-        SimulatedCluster cluster = new SimulatedCluster(seed, seed % 4 == 0 ? 5 : 3, rules);
+        return runSeed(seed, rules, Iec104Field.NONE);
+    }
+
+    static Summary runSeed(long seed, RuleModes rules, Iec104Field iec104) {
+        SimulatedCluster cluster = new SimulatedCluster(seed, seed % 4 == 0 ? 5 : 3, rules, iec104);
         cluster.field.updateSettings(new ControlMessages.Settings(0, seed % 3 == 0 ? 50 : 5));
         SimulatedOperators operators = new SimulatedOperators(cluster);
         FaultInjector faults = new FaultInjector(cluster);
         // Some runs outlast the lifetime of a permit.
         cluster.runForMs(seed % 10 == 1 ? 50_000 : 15_000);
         faults.repairAllFaults();
-        checkLiveness(cluster);
+        if (iec104.equals(Iec104Field.NONE)) {
+            checkLiveness(cluster);
+        } else {
+            checkIec104Liveness(cluster);
+        }
         operators.stop();
         cluster.runForMs(1_000);
         cluster.waitUntilHealthy();
         checkStates(cluster);
+        checkFailedPermits(cluster);
         String archiveHash = checkArchives(cluster);
         assertThat(cluster.world.getFrameErrors()).isEmpty();
         return new Summary(
@@ -75,6 +88,45 @@ final class SimulationRun {
                         .allMatch(station -> isClosed(cluster, station + ".PROBE")
                                 && (isClosed(cluster, station + ".EARLY_PROBE")
                                         || isDispatchedToEndedEpoch(cluster, station + ".EARLY_PROBE"))));
+    }
+
+    /**
+     * A connection that a fault has stalled is replaced after the poll timeout of 8 s. A select that the station ignores
+     * reserves its device for the operating time, and may do so twice.
+     */
+    private static void checkIec104Liveness(SimulatedCluster cluster) {
+        cluster.runForMs(8_000);
+        cluster.waitUntilHealthy();
+        SimulatedCluster.STATIONS.forEach(station -> retryClose(cluster, station + ".PROBE", 0));
+        assertThat(cluster.world.runUntil(
+                        () -> SimulatedCluster.STATIONS.stream()
+                                .allMatch(station -> isClosed(cluster, station + ".PROBE")),
+                        SECONDS.toNanos(70)))
+                .as(() -> "a device closed in every station; "
+                        + cluster.log.getState().getStationLinks())
+                .isTrue();
+    }
+
+    /** Requires that no command was executed more often than it has dispatches that are not FAILED. */
+    private static void checkFailedPermits(SimulatedCluster cluster) {
+        Map<String, Integer> balanceByCommand = new TreeMap<>();
+        for (Permit permit : cluster.log.listChanges(Permit.class)) {
+            if (permit.state() == PermitState.DISPATCHED || permit.state() == PermitState.FAILED) {
+                balanceByCommand.merge(
+                        permit.device() + " " + permit.action(),
+                        permit.state() == PermitState.FAILED ? -1 : 1,
+                        Integer::sum);
+            }
+        }
+        for (FieldEvent event : cluster.fieldEvents) {
+            if (event instanceof FieldEvent.CommandExecuted command) {
+                balanceByCommand.merge(
+                        command.device() + " " + (command.close() ? Action.CLOSE : Action.OPEN), -1, Integer::sum);
+            }
+        }
+        assertThat(balanceByCommand.entrySet())
+                .as("dispatches less failures and executions")
+                .noneMatch(entry -> entry.getValue() < 0);
     }
 
     private static boolean isClosed(SimulatedCluster cluster, String device) {

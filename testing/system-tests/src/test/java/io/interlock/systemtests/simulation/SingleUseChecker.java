@@ -9,10 +9,14 @@ import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
+import io.interlock.core.model.Action;
 import io.interlock.core.state.InterlockState;
+import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.simulator.recording.FieldEvent;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -26,11 +30,16 @@ final class SingleUseChecker implements PromiseChecker {
     /** Includes the hop from a simulated station to its drive. */
     private static final long DELIVERY_WINDOW_NS = SECONDS.toNanos(2) + FaultInjector.MAX_LATENCY_NS;
 
+    /** An IEC 104 station cannot enforce the deadline; the gateway sends in time, and the station may be this late. */
+    private static final long IEC_104_DELAY_NS =
+            MILLISECONDS.toNanos(Iec104Station.of("A", "A:2404").getMaxCommandDelayMs());
+
     /** Bounds the start of a command at a stale station too, whatever age the service has logged. */
     private static final long MAX_CLOCK_ERROR_MS = 2_000;
 
     private final Map<String, Long> issueTimesNs = new HashMap<>();
     private final Map<String, Long> deliveryDeadlinesNs = new HashMap<>();
+    private final List<Permit> dispatchedPermits = new ArrayList<>();
     private final Set<String> startedPermits = new HashSet<>();
     private final Set<String> approvedOverrides = new HashSet<>();
     private final Set<String> usedOverrides = new HashSet<>();
@@ -50,6 +59,7 @@ final class SingleUseChecker implements PromiseChecker {
                         .isTrue();
             }
             if (decision.outcome() == Outcome.DISPATCHED) {
+                dispatchedPermits.add(permit);
                 // The leader knows a station's clock only to within the age of its last echo.
                 long ageMs = state.getStationLink(state.getModel().getStations().requireIndex(permit.station()))
                         .ageMs();
@@ -67,7 +77,10 @@ final class SingleUseChecker implements PromiseChecker {
 
     @Override
     public void checkFieldEvent(FieldEvent event, long timeNs) {
-        if (event instanceof FieldEvent.CommandStarted command) {
+        if (event instanceof FieldEvent.CommandStarted command
+                && command.permitId().startsWith("iec104-")) {
+            startedPermits.add(findUnusedDispatch(command, timeNs).id());
+        } else if (event instanceof FieldEvent.CommandStarted command) {
             assertThat(deliveryDeadlinesNs).as("committed dispatches").containsKey(command.permitId());
             assertThat(startedPermits.add(command.permitId()))
                     .as("first execution of %s", command)
@@ -76,5 +89,16 @@ final class SingleUseChecker implements PromiseChecker {
                     .as("time of %s", command)
                     .isLessThanOrEqualTo(deliveryDeadlinesNs.get(command.permitId()));
         }
+    }
+
+    /** IEC 104 carries no permit id, so any timely dispatch of the same command matches. */
+    private Permit findUnusedDispatch(FieldEvent.CommandStarted command, long timeNs) {
+        return dispatchedPermits.stream()
+                .filter(permit -> permit.device().equals(command.device())
+                        && (permit.action() == Action.CLOSE) == command.close()
+                        && !startedPermits.contains(permit.id())
+                        && timeNs <= deliveryDeadlinesNs.get(permit.id()) + IEC_104_DELAY_NS)
+                .findFirst()
+                .orElseThrow(() -> new AssertionError(command + " is unlogged, repeated or late"));
     }
 }

@@ -1,0 +1,69 @@
+package io.interlock.systemtests.simulation;
+
+import io.interlock.gateway.iec104.Iec104Configuration;
+import io.interlock.gateway.iec104.Iec104Station;
+import io.interlock.iec104.pointlist.PointList;
+import io.interlock.iec104.pointlist.PointListCsv;
+import io.interlock.iec104.pointlist.PointListGenerator;
+import io.interlock.protocol.codec.FileAccess;
+import io.interlock.simulator.iec104.BehaviorSelection;
+import io.interlock.simulator.iec104.Iec104StationDriver;
+import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.station.Station;
+import io.interlock.simulator.station.StationDriver;
+import io.interlock.transport.Network;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The stations of a {@link SimulatedCluster} that use IEC 104, with their behaviors and point list. */
+record Iec104Field(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
+    static final Iec104Field NONE = new Iec104Field(Map.of(), Path.of(""));
+
+    static Iec104Field create(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
+        PointList pointList = PointListGenerator.generatePointList(SimulatedCluster.MODEL);
+        pointList.stations().keySet().retainAll(behaviorsByStation.keySet());
+        pointList.stations().values().forEach(PointListGenerator::addOverflowPoint);
+        pointList
+                .stations()
+                .replaceAll((id, station) -> OutstationBehavior.adaptAddresses(station, behaviorsByStation.get(id)));
+        FileAccess.writeAtomically(pointListFile, PointListCsv.formatTable(pointList));
+        return new Iec104Field(new TreeMap<>(behaviorsByStation), pointListFile);
+    }
+
+    /** Gives A and B the behaviors that {@code seed} selects, and leaves C on the station link. */
+    static Iec104Field createMixed(long seed, Path directory) {
+        return create(
+                Map.of("A", BehaviorSelection.mixBehaviors((int) (2 * seed)), "B", BehaviorSelection.mixBehaviors((int)
+                        (2 * seed + 1))),
+                directory.resolve(seed + ".csv"));
+    }
+
+    boolean hidesTravel(String stationId) {
+        return behaviorsByStation.getOrDefault(stationId, Set.of()).contains(OutstationBehavior.HIDDEN_TRAVEL);
+    }
+
+    /** Returns null if no station uses IEC 104. */
+    Iec104Configuration createConfiguration() {
+        List<Iec104Station> stations = new ArrayList<>();
+        behaviorsByStation.forEach((id, behaviors) -> stations.add(Iec104Station.of(id, id + ":2404")
+                .withSettings(OutstationBehavior.getGatewaySettings(behaviors))
+                .withSettings(Map.of("requireVerified", false))));
+        return stations.isEmpty() ? null : new Iec104Configuration(pointListFile, stations, null, null);
+    }
+
+    StationDriver createDriver(Station station, Network network, InstantSource wallClock) {
+        String id = station.getId();
+        return new Iec104StationDriver(
+                station,
+                network,
+                id + ":2404",
+                PointListCsv.readFile(pointListFile).getStation(id),
+                behaviorsByStation.get(id),
+                wallClock);
+    }
+}
