@@ -7,6 +7,11 @@ import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.DecisionPage;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.MovementPage;
+import io.interlock.core.api.Observation;
+import io.interlock.core.api.ObservationPage;
+import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Resource;
@@ -80,6 +85,8 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     }
 
     static void addIndexRows(ArchiveEntry entry, List<Row> rows) {
+        SwitchEventIndex.MOVEMENTS.addRows(entry, rows);
+        SwitchEventIndex.OBSERVATIONS.addRows(entry, rows);
         byte[] version = Keys.encodeNumber(entry.networkVersion());
         Receipt receipt = entry.receipt();
         String requestId =
@@ -149,6 +156,30 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     public DecisionPage searchDecisions(DecisionQuery query) {
         return DecisionIndex.searchDecisions(store, query, version ->
                 (Decision) getEntry(version).decodeEntry().listResources().getLast());
+    }
+
+    /** A null {@code cause} matches all. */
+    public MovementPage searchMovements(SwitchEventQuery query, Movement.@Nullable Cause cause) {
+        List<Movement> page = new ArrayList<>();
+        String cursor = SwitchEventIndex.MOVEMENTS.searchEvents(
+                store,
+                query,
+                value -> cause == null || value.cause() == cause,
+                version -> getEntry(version).decodeEntry(),
+                page);
+        return new MovementPage(page, cursor);
+    }
+
+    /** A null {@code outcome} matches all. */
+    public ObservationPage searchObservations(SwitchEventQuery query, @Nullable Outcome outcome) {
+        List<Observation> page = new ArrayList<>();
+        String cursor = SwitchEventIndex.OBSERVATIONS.searchEvents(
+                store,
+                query,
+                value -> outcome == null || value.outcome() == outcome,
+                version -> getEntry(version).decodeEntry(),
+                page);
+        return new ObservationPage(page, cursor);
     }
 
     /** Returns about {@code maxBytes} of the payloads after {@code afterVersion}, for {@link #appendEncoded} on a peer. */

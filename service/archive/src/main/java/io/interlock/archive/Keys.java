@@ -14,6 +14,8 @@ enum Keys {
     DECISION_BY_USER('u'),
     DECISION_BY_STATION('s'),
     DECISION_BY_DEVICE('d'),
+    MOVEMENT('m'),
+    OBSERVATION('b'),
     HISTORY('h'),
     CHECKPOINT_TIME('i');
 

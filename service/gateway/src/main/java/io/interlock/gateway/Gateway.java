@@ -4,6 +4,8 @@ import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.StationDriver;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Iec104Driver;
+import io.interlock.gateway.iec104.Outstation;
+import io.interlock.gateway.iec104.StationSetups;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stationlink.StationLinkDriver;
 import io.interlock.gateway.stream.StationSession;
@@ -52,7 +54,14 @@ public final class Gateway implements AutoCloseable {
         GatewayMetrics metrics = GatewayMetrics.register(environment.registry());
         StreamQueue queue = new StreamQueue();
         EventLoop uplinkLoop = environment.uplinkLoop();
-        Uplink uplink = new Uplink(uplinkLoop, queue, metrics);
+        Iec104Configuration iec104 = configuration.iec104();
+        List<Outstation> outstations =
+                iec104 == null ? List.of() : iec104.loadOutstations(environment.network()::resolveAddress);
+        Uplink uplink = new Uplink(
+                uplinkLoop,
+                queue,
+                metrics,
+                StationSetups.describeStations(outstations, iec104 == null ? null : iec104.proxy()));
         DriverContext context = new DriverContext(
                 environment.stationLoops(),
                 uplink::getCluster,
@@ -60,7 +69,7 @@ public final class Gateway implements AutoCloseable {
                 metrics,
                 tuning.getMaxStationUpdatesPerSecond(),
                 openSessions);
-        for (StationDriver driver : createDrivers(configuration, environment, uplink)) {
+        for (StationDriver driver : createDrivers(configuration, outstations, environment, uplink)) {
             components.add(driver.start(context));
         }
         uplinkLoop.execute(
@@ -84,26 +93,27 @@ public final class Gateway implements AutoCloseable {
     }
 
     private List<StationDriver> createDrivers(
-            GatewayConfiguration configuration, Environment environment, Uplink uplink) {
+            GatewayConfiguration configuration, List<Outstation> outstations, Environment environment, Uplink uplink) {
         GatewayConfiguration.Tuning tuning = configuration.getTuning();
         List<StationDriver> drivers = new ArrayList<>();
         drivers.add(new StationLinkDriver(
                 environment.network(), configuration.stationAddress(), tuning.getProbeIntervalNs()));
         if (configuration.iec104() != null) {
-            drivers.add(createIec104Driver(configuration.iec104(), tuning, environment, uplink));
+            drivers.add(createIec104Driver(configuration.iec104(), outstations, tuning, environment, uplink));
         }
         return drivers;
     }
 
     private StationDriver createIec104Driver(
             Iec104Configuration configuration,
+            List<Outstation> outstations,
             GatewayConfiguration.Tuning tuning,
             Environment environment,
             Uplink uplink) {
         ConnectionListeners listeners = new ConnectionListeners(configuration, environment, uplink);
         components.add(listeners);
         return new Iec104Driver(
-                configuration.loadOutstations(environment.network()::resolveAddress),
+                outstations,
                 environment.network(),
                 environment.plainNetwork(),
                 tuning.getInterrogationIntervalNs(),

@@ -7,6 +7,7 @@ import static io.interlock.protocol.http.PathSegments.encodeSegment;
 import io.interlock.client.ApiCall.RetryPolicy;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.GridSettings;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.Token;
@@ -117,5 +118,9 @@ public final class Administration {
 
     private static String getMemberUri(String replicaId) {
         return "/v1/cluster/members/" + encodeSegment(replicaId);
+    }
+
+    public CompletableFuture<GridSettings> getSettings() {
+        return caller.getResource("/v1/settings", GridSettings.class);
     }
 }

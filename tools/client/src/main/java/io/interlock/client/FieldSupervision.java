@@ -7,8 +7,15 @@ import static io.interlock.protocol.http.PathSegments.encodeSegment;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.AlarmList;
+import io.interlock.core.api.MovementPage;
+import io.interlock.core.api.ObservationPage;
+import io.interlock.core.api.PilotReport;
+import io.interlock.core.api.PointStatus;
+import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.StationCommissioning;
 import io.vertx.core.http.HttpMethod;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -43,5 +50,51 @@ public final class FieldSupervision {
     public CompletableFuture<Alarm> clearAlarm(String alarmId, String justification) {
         Request request = new Request.ClearAlarm(createRequestId(), alarmId, justification, null);
         return caller.postJson("/v1/alarms/" + encodeSegment(alarmId) + "/clear", request, Alarm.class);
+    }
+
+    /** Returns one page, newest first. {@code filters} are the query parameters of {@code GET /v1/movements}. */
+    public CompletableFuture<MovementPage> searchMovements(Map<String, String> filters) {
+        return caller.getLargeResource("/v1/movements" + encodeQuery(filters), MovementPage.class);
+    }
+
+    /** Returns one page, newest first. {@code filters} are the query parameters of {@code GET /v1/observations}. */
+    public CompletableFuture<ObservationPage> searchObservations(Map<String, String> filters) {
+        return caller.getLargeResource("/v1/observations" + encodeQuery(filters), ObservationPage.class);
+    }
+
+    public CompletableFuture<PilotReport> getPilotReport() {
+        return caller.getLargeResource("/v1/pilot-report", PilotReport.class);
+    }
+
+    public CompletableFuture<PointStatus> getPoint(String pointId) {
+        return caller.getResource("/v1/points/" + encodeSegment(pointId), PointStatus.class);
+    }
+
+    /** Attests the addresses of a point. The second user's call verifies it. */
+    public CompletableFuture<PointVerification> verifyPoint(String pointId, String justification) {
+        Request request = new Request.VerifyPoint(createRequestId(), pointId, justification);
+        return caller.postJson("/v1/points/" + encodeSegment(pointId) + "/verify", request, PointVerification.class);
+    }
+
+    /** As {@link #verifyPoint}, for every listed point of {@code station}. */
+    public CompletableFuture<StationCommissioning> verifyStation(String station, String justification) {
+        Request request = new Request.VerifyStation(createRequestId(), station, justification);
+        return caller.postJson(
+                "/v1/stations/" + encodeSegment(station) + "/verify", request, StationCommissioning.class);
+    }
+
+    /** Returns the progress of each IEC 60870-5-104 station, without its points. */
+    public CompletableFuture<List<StationCommissioning>> listCommissioning() {
+        return caller.getLargeResource("/v1/commissioning", StationCommissioning[].class)
+                .thenApply(List::of);
+    }
+
+    public CompletableFuture<StationCommissioning> getCommissioning(String station) {
+        return caller.getResource("/v1/commissioning/" + encodeSegment(station), StationCommissioning.class);
+    }
+
+    /** Writes the pilot report as CSV. */
+    public CompletableFuture<Void> exportPilotReport(OutputStream output) {
+        return caller.downloadTo("/v1/pilot-export", output);
     }
 }

@@ -1,7 +1,9 @@
 package io.interlock.core.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = AdminAction.IssueToken.class, name = "issueToken"),
     @JsonSubTypes.Type(value = AdminAction.SuspendSensor.class, name = "suspendSensor"),
     @JsonSubTypes.Type(value = AdminAction.ResumeSensor.class, name = "resumeSensor"),
+    @JsonSubTypes.Type(value = AdminAction.SetLiveVoltage.class, name = "setLiveVoltage"),
     @JsonSubTypes.Type(value = AdminAction.RemoveTagOwner.class, name = "removeTagOwner"),
     @JsonSubTypes.Type(value = AdminAction.ActivateModel.class, name = "activateModel")
 })
@@ -57,8 +60,20 @@ public sealed interface AdminAction {
     /** Creates an account without a token. */
     record CreateUser(User user) implements AdminAction {}
 
-    /** Replaces the roles, area and disabled flag of an account. */
-    record UpdateUser(User user) implements AdminAction {}
+    /**
+     * Replaces the roles, area and disabled flag of an account.
+     *
+     * @param previous the account from which the proposer derived {@code user}; the proposal fails if it differs now
+     */
+    record UpdateUser(
+            User user,
+
+            @SinceLevel(2) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            User previous) implements AdminAction {
+        public UpdateUser(User user) {
+            this(user, null);
+        }
+    }
 
     /** Issues a token of two shares (see {@link Tokens}); {@code tokenShareHash} is the hash of the first. */
     record IssueToken(String user, String label, String tokenShareHash) implements AdminAction {}
@@ -68,6 +83,14 @@ public sealed interface AdminAction {
 
     /** Returns a sensor to service early. */
     record ResumeSensor(String sensor) implements AdminAction {}
+
+    /** Sets the share of nominal voltage from which a sensor is live. */
+    @SinceLevel(2)
+    record SetLiveVoltage(double liveVoltagePercent) implements AdminAction {
+        public GridSettings toSettings() {
+            return new GridSettings(liveVoltagePercent);
+        }
+    }
 
     /** Removes an unavailable owner from a tag. */
     record RemoveTagOwner(String tagId, String owner) implements AdminAction {}

@@ -1,5 +1,6 @@
 package io.interlock.core.api;
 
+import io.interlock.core.format.SinceLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,10 @@ public record AdminChange(
         PROPOSED,
         APPLIED,
         REJECTED,
-        EXPIRED
+        EXPIRED,
+        /** What it would change has changed since it was proposed. */
+        @SinceLevel(2)
+        OUTDATED
     }
 
     public AdminChange withState(State newState, @Nullable String administrator) {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Request.AcknowledgeAlarm.class, name = "acknowledgeAlarm"),
     @JsonSubTypes.Type(value = Request.AcknowledgeAlarms.class, name = "acknowledgeAlarms"),
     @JsonSubTypes.Type(value = Request.ClearAlarm.class, name = "clearAlarm"),
+    @JsonSubTypes.Type(value = Request.VerifyPoint.class, name = "verifyPoint"),
+    @JsonSubTypes.Type(value = Request.VerifyStation.class, name = "verifyStation"),
     @JsonSubTypes.Type(value = Request.ProposeChange.class, name = "proposeChange"),
     @JsonSubTypes.Type(value = Request.ProposeModel.class, name = "proposeModel"),
     @JsonSubTypes.Type(value = Request.ApproveChange.class, name = "approveChange"),
@@ -136,6 +138,14 @@ public sealed interface Request {
             String alarmId,
             String justification,
             @Nullable Long networkVersion) implements Request {}
+
+    /** Attests the addresses of a point. The second distinct user's request verifies it. Yields a {@link PointVerification}. */
+    @SinceLevel(2)
+    record VerifyPoint(@Nullable String requestId, String pointId, String justification) implements Request {}
+
+    /** As {@link VerifyPoint}, for every listed point of a station. Yields a {@link StationCommissioning}. */
+    @SinceLevel(2)
+    record VerifyStation(@Nullable String requestId, String station, String justification) implements Request {}
 
     /** Proposes any two-administrator change except a model. Yields an {@link AdminChange}. */
     record ProposeChange(@Nullable String requestId, AdminAction action, String justification) implements Request {}

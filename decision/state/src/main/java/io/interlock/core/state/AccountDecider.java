@@ -1,5 +1,6 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Role;
@@ -71,8 +72,13 @@ final class AccountDecider {
         DecisionContext.requireCapacity("users", users.getUsers().size(), MAX_USER_COUNT);
     }
 
-    void validateUpdate(User user) {
+    void validateUpdate(AdminAction.UpdateUser update) {
+        User user = update.user();
         requireUser(user.name());
+        if (update.previous() != null && !update.previous().equals(users.findUser(user.name()))) {
+            throw RejectedException.createConflict(
+                    "User '" + user.name() + "' differs from previous; read the account again");
+        }
         validateUser(user, context.state().getModel());
         requireAdministrators(users.withUser(user));
     }

@@ -6,6 +6,7 @@ import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.User;
@@ -61,6 +62,10 @@ final class AdminDecider {
             throw RejectedException.createConflict("The proposer '" + change.proposedBy() + "' of change " + change.id()
                     + " is no longer an administrator");
         }
+        if (state.possiblyOutdatedProposals.contains(change.id())) {
+            throw RejectedException.createConflict("Change " + change.id()
+                    + " may predate a change of the same subject; reject it and propose it again");
+        }
         validateAction(change.action(), proposal.model());
         if (change.action() instanceof AdminAction.IssueToken issue) {
             new AccountDecider(context)
@@ -94,7 +99,10 @@ final class AdminDecider {
     private Proposal requireProposal(String changeId) {
         Proposal proposal = state.proposals.findValue(changeId);
         if (proposal == null) {
-            throw RejectedException.createNotFound("proposed change", changeId);
+            throw new RejectedException(
+                    Rejection.Kind.NOT_FOUND,
+                    "There is no proposed change '" + changeId
+                            + "'. A proposal ends when it is decided, when it expires, or when another change alters its subject");
         }
         return proposal;
     }
@@ -103,7 +111,13 @@ final class AdminDecider {
         switch (action) {
             case AdminAction.SetRuleMode setting -> validateRuleMode(setting);
             case AdminAction.CreateUser creation -> new AccountDecider(context).validateCreation(creation.user());
-            case AdminAction.UpdateUser update -> new AccountDecider(context).validateUpdate(update.user());
+            case AdminAction.UpdateUser update -> new AccountDecider(context).validateUpdate(update);
+            case AdminAction.SetLiveVoltage setting -> {
+                if (setting.toSettings().equals(state.findSettings())) {
+                    throw RejectedException.createConflict(
+                            "liveVoltagePercent is already " + setting.liveVoltagePercent());
+                }
+            }
             case AdminAction.IssueToken issue ->
                 new AccountDecider(context).validateNewToken(issue.user(), issue.label(), issue.tokenShareHash());
             case AdminAction.SuspendSensor suspension -> validateSuspension(suspension);

@@ -9,11 +9,14 @@ import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmList;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.Event;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
+import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.Tokens;
@@ -49,18 +52,36 @@ final class EntryApplier {
         switch (content) {
             case EntryContent.NewTerm ignored -> {}
             case EntryContent.Tick ignored -> {}
-            case EntryContent.Upgrade upgrade -> state.formatLevel = upgrade.formatLevel();
+            case EntryContent.Upgrade upgrade -> {
+                state.formatLevel = upgrade.formatLevel();
+                // Level 1 did not record which changes were applied after a proposal.
+                state.getProposedChanges().forEach(this::outdateProposal);
+            }
+            case EntryContent.InitialSettings initial -> state.settings = initial.settings();
             case EntryContent.Bootstrap bootstrap -> applyBootstrap(bootstrap);
             case EntryContent.Restore restore -> {
                 state.incarnation = restore.incarnation();
                 state.getTables().applyRestore(transaction);
             }
             case EntryContent.Telemetry telemetry -> state.getTables().applyTelemetry(telemetry, transaction);
+            case EntryContent.Setups setups ->
+                state.getSupervision().applySetups(setups, state.getTables(), transaction);
+            case EntryContent.Relay relay ->
+                state.getSupervision().applyRelay(relay.command(), state.getTables(), transaction);
+            case EntryContent.Findings findings -> {
+                state.getSupervision().storeFindings(findings.stations());
+                findings.alarms().forEach(transaction::changeAlarm);
+            }
+            case EntryContent.Observations observations ->
+                state.getSupervision().getPilot().applyObservations(observations, state.getModel(), transaction);
             case EntryContent.AlarmChanges alarms -> alarms.changes().forEach(transaction::changeAlarm);
             case EntryContent.Answer answer -> applyAnswer(answer);
         }
+        if (content instanceof EntryContent.Answer) {
+            outdateProposals();
+        }
         if (state.formatLevel >= Supervision.FORMAT_LEVEL) {
-            state.supervision.finishTransaction(state.getTables(), modelChanged, this::createAlarmId, transaction);
+            state.getSupervision().finishTransaction(state.getTables(), modelChanged, this::createAlarmId, transaction);
         }
         Receipt receipt = content instanceof EntryContent.Answer answer ? answer.receipt() : null;
         if (state.isBootstrapped() && transaction.getFormatLevel() >= 2) {
@@ -90,6 +111,7 @@ final class EntryApplier {
         state.formatLevel = requireNonNullElse(bootstrap.formatLevel(), FormatLevel.OLDEST);
         state.ruleModes = bootstrap.rules();
         state.tables = NetworkTables.createEmpty(state.models.getCompiledModel(bootstrap.model()));
+        state.supervision = new Supervision(Supervision.Snapshot.EMPTY, state.getModel());
         List<UserDirectory.Credential> credentials = new ArrayList<>();
         for (EntryContent.Account account : bootstrap.accounts()) {
             for (String hash : account.tokenHashes()) {
@@ -113,9 +135,13 @@ final class EntryApplier {
             case Permit permit -> state.getTables().permits().applyPermit(permit, transaction);
             case RuleOverride override -> applyOverride(override);
             case Tag tag -> state.getTables().tags().applyTag(tag, transaction);
-            case Alarm alarm -> state.supervision.alarms().applyAlarm(alarm, transaction);
+            case Alarm alarm -> state.getSupervision().getAlarms().applyAlarm(alarm, transaction);
             case AlarmList list ->
-                list.alarms().forEach(alarm -> state.supervision.alarms().applyAlarm(alarm, transaction));
+                list.alarms()
+                        .forEach(alarm -> state.getSupervision().getAlarms().applyAlarm(alarm, transaction));
+            case PointVerification point ->
+                applyVerifications(state.getPointStatus(point.id()).station(), List.of(point));
+            case StationCommissioning station -> applyVerifications(station.station(), station.points());
             case AdminChange change -> applyChange(change, request);
             case Token token ->
                 applyToken(token, request instanceof Request.IssueOwnToken issue ? issue.tokenHash() : null);
@@ -137,6 +163,10 @@ final class EntryApplier {
         if (record.delivery() != null) {
             fieldCommands = List.of(record.delivery().command());
         }
+    }
+
+    private void applyVerifications(String station, List<PointVerification> points) {
+        state.getSupervision().applyVerifications(station, points, state.getTables(), transaction);
     }
 
     private void applyOverride(RuleOverride override) {
@@ -167,7 +197,27 @@ final class EntryApplier {
         endProposal(change);
     }
 
+    private void outdateProposals() {
+        for (Event event : List.copyOf(transaction.getEvents())) {
+            if (event.resource() instanceof Tag || event.resource() instanceof AdminChange) {
+                state.getProposedChanges().stream()
+                        .filter(pending ->
+                                ProposalConflicts.isOutdatedBy(pending.action(), event.resource(), state.getModel()))
+                        .forEach(this::outdateProposal);
+            }
+        }
+    }
+
+    private void outdateProposal(AdminChange change) {
+        if (state.formatLevel == FormatLevel.OLDEST) {
+            state.possiblyOutdatedProposals.add(change.id());
+        } else {
+            endProposal(change.withState(AdminChange.State.OUTDATED, null));
+        }
+    }
+
     private void endProposal(AdminChange change) {
+        state.possiblyOutdatedProposals.remove(change.id());
         state.proposals.removeValue(change.id());
         transaction.emitEvent(change);
     }
@@ -189,6 +239,7 @@ final class EntryApplier {
                         new SensorOutage(suspension.sensor(), approval.changeId(), expiryMs),
                         transaction);
             }
+            case AdminAction.SetLiveVoltage setting -> state.settings = setting.toSettings();
             case AdminAction.ResumeSensor resumption -> tables.applyOutage(resumption.sensor(), null, transaction);
             case AdminAction.RemoveTagOwner removal ->
                 tables.tags()

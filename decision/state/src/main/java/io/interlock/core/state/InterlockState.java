@@ -1,12 +1,19 @@
 package io.interlock.core.state;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.GridSettings;
+import io.interlock.core.api.LastKnownValue;
+import io.interlock.core.api.Movement;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PilotReport;
+import io.interlock.core.api.PointStatus;
+import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
@@ -23,6 +30,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.state.supervision.Commissioning;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.ProxyTable;
@@ -32,7 +40,9 @@ import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.state.table.Transaction;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.topology.TopologyState;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +56,6 @@ public final class InterlockState {
     TimedTable<RuleOverride> overrides = new TimedTable<>(RuleOverride::id, RuleOverride::expiresAtLogTimeMs);
     TimedTable<Proposal> proposals = new TimedTable<>(
             proposal -> proposal.change().id(), proposal -> proposal.change().expiresAtLogTimeMs());
-    Supervision supervision = Supervision.createEmpty();
     ProxyTable proxyTable = new ProxyTable(List.of(), List.of());
     UserDirectory users = UserDirectory.EMPTY;
     RuleModes ruleModes = RuleModes.DEFAULTS;
@@ -55,6 +64,18 @@ public final class InterlockState {
 
     @Nullable
     NetworkTables tables;
+
+    @Nullable
+    Supervision supervision;
+
+    @Nullable
+    GridSettings settings;
+
+    /**
+     * At format level 1, which cannot store it, the ids of the proposals that are outdated or came from a snapshot. It may
+     * differ between replicas, so only decisions read it.
+     */
+    final Set<String> possiblyOutdatedProposals = new HashSet<>();
 
     private long version;
     private long term;
@@ -77,14 +98,18 @@ public final class InterlockState {
         state.users = new UserDirectory(snapshot.users(), snapshot.credentials());
         snapshot.overrides().forEach(state.overrides::putValue);
         snapshot.proposals().forEach(state.proposals::putValue);
+        if (state.formatLevel == FormatLevel.OLDEST) {
+            state.getProposedChanges().forEach(change -> state.possiblyOutdatedProposals.add(change.id()));
+        }
+        state.settings = snapshot.settings();
         NetworkTables.Snapshot network = snapshot.network();
         if (network != null) {
             state.tables =
                     NetworkTables.fromSnapshot(network, models.getCompiledModel(network.model()), state.logTimeMs);
+            state.supervision = new Supervision(
+                    requireNonNullElse(snapshot.supervision(), Supervision.Snapshot.EMPTY), state.getModel());
         }
-        if (snapshot.supervision() != null) {
-            state.supervision = Supervision.fromSnapshot(snapshot.supervision());
-        }
+
         return state;
     }
 
@@ -101,7 +126,8 @@ public final class InterlockState {
                 proposals.getValues(),
                 tables == null ? null : tables.createSnapshot(),
                 formatLevel == FormatLevel.OLDEST ? null : formatLevel,
-                formatLevel < Supervision.FORMAT_LEVEL ? null : supervision.createSnapshot(),
+                formatLevel < Supervision.FORMAT_LEVEL ? null : getSupervision().createSnapshot(),
+                settings,
                 proxyTable.getSelections(),
                 proxyTable.getRecentDispatches());
         return FormatConverter.convertToLevel(snapshot, formatLevel);
@@ -117,7 +143,9 @@ public final class InterlockState {
         copy.ruleModes = ruleModes;
         copy.users = users;
         copy.proxyTable = proxyTable.copy();
-        copy.supervision = supervision.copy();
+        copy.settings = settings;
+        copy.possiblyOutdatedProposals.addAll(possiblyOutdatedProposals);
+        copy.supervision = supervision == null ? null : supervision.copy();
         copy.overrides = overrides.copy();
         copy.proposals = proposals.copy();
         copy.tables = tables == null ? null : tables.copy();
@@ -177,6 +205,11 @@ public final class InterlockState {
 
     public EncodedModel getEncodedModel() {
         return getTables().grid().getCompiledModel().getEncoded();
+    }
+
+    /** Returns null until a leader at format level 2 has logged them. */
+    public @Nullable GridSettings findSettings() {
+        return settings;
     }
 
     public RuleModes getRuleModes() {
@@ -260,11 +293,54 @@ public final class InterlockState {
 
     /** Returns the active alarms, ordered by code and station. */
     public List<Alarm> getAlarms() {
-        return supervision.alarms().getAlarms();
+        return getSupervision().getAlarms().getAlarms();
     }
 
     public @Nullable Alarm findAlarm(AlarmCode code, String station) {
-        return supervision.alarms().findAlarm(code, station);
+        return getSupervision().getAlarms().findAlarm(code, station);
+    }
+
+    /** Returns the alarms, movements and commissioning state, which the caller must not modify. */
+    public Supervision getSupervision() {
+        return requireNonNull(supervision);
+    }
+
+    /** Returns the last movement of the switch {@code device}, or null if none was seen. */
+    public @Nullable Movement findLastMovement(int device) {
+        return getSupervision().findLastMovement(device);
+    }
+
+    /** Returns null if the reading of {@code point} is known, or never was. */
+    public @Nullable LastKnownValue findLastKnownValue(int point) {
+        return getSupervision().findLastKnownValue(point, getTables(), logTimeMs);
+    }
+
+    /** {@code station} must be in the model. */
+    public Commissioning getCommissioning(String station) {
+        return getSupervision().getCommissioning(station, getTables());
+    }
+
+    /** Throws {@link RejectedException} if the model lacks {@code pointId}. */
+    public PointStatus getPointStatus(String pointId) {
+        int point = getModel().getPoints().findIndex(pointId);
+        if (point == IdIndex.ABSENT) {
+            throw RejectedException.createNotFound("switch or sensor", pointId);
+        }
+        String station = getModel().getStations().getId(getModel().getPointStation(point));
+        PointVerification verification = getCommissioning(station).getVerification(pointId);
+        return new PointStatus(
+                pointId,
+                station,
+                getTopology().getReading(point),
+                findLastKnownValue(point),
+                findLastMovement(point),
+                verification.verified(),
+                verification.suspected(),
+                verification.signedBy());
+    }
+
+    public PilotReport createPilotReport() {
+        return getSupervision().getPilot().createReport(getStationLinks(), logTimeMs);
     }
 
     /** Returns the index of {@code stationId}, or throws {@link RejectedException}. */

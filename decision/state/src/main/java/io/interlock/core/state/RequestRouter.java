@@ -62,6 +62,10 @@ final class RequestRouter {
             case Request.AcknowledgeAlarms request ->
                 toAnswer.apply(new AlarmDecider(context).acknowledgeAlarms(user, request));
             case Request.ClearAlarm request -> toAnswer.apply(new AlarmDecider(context).clearAlarm(user, request));
+            case Request.VerifyPoint request ->
+                toAnswer.apply(new CommissioningDecider(context).verifyPoint(user, request));
+            case Request.VerifyStation request ->
+                toAnswer.apply(new CommissioningDecider(context).verifyStation(user, request));
             case Request.ProposeChange request ->
                 toAnswer.apply(new AdminDecider(context, user).proposeChange(request));
             case Request.ProposeModel request -> toAnswer.apply(new AdminDecider(context, user).proposeModel(request));

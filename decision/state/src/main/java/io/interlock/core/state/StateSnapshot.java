@@ -1,5 +1,6 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.GridSettings;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.User;
 import io.interlock.core.format.SinceLevel;
@@ -29,5 +30,6 @@ public record StateSnapshot(
         NetworkTables.@Nullable Snapshot network,
         @SinceLevel(2) @Nullable Integer formatLevel,
         @SinceLevel(2) Supervision.@Nullable Snapshot supervision,
+        @SinceLevel(2) @Nullable GridSettings settings,
         @SinceLevel(2) List<ProxyTable.Selection> proxySelections,
         @SinceLevel(2) List<ProxyTable.RecentDispatch> recentDispatches) {}

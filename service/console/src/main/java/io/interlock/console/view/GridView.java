@@ -1,5 +1,6 @@
 package io.interlock.console.view;
 
+import io.interlock.core.api.LastKnownValue;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.RejectedException;
@@ -21,6 +22,7 @@ import io.interlock.protocol.http.StationColoring;
 import io.interlock.protocol.http.StationSummary;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,7 @@ public final class GridView {
     private final List<StationLink> links;
     private final Map<String, List<Permit>> permitsByStation;
     private final List<Tag> tags;
+    private final Map<Integer, LastKnownValue> lastKnownByPoint = new HashMap<>();
     private final long pendingOverrideCount;
     private final long inDoubtCount;
     private @Nullable List<StationSummary> summaries;
@@ -57,6 +60,7 @@ public final class GridView {
         coloring = Coloring.colorGrid(topology);
         links = state.getStationLinks();
         tags = state.getTags();
+        topology.forEachUncertainPoint(point -> lastKnownByPoint.computeIfAbsent(point, state::findLastKnownValue));
         List<Permit> permits = state.getOutstandingPermits();
         permitsByStation = permits.stream().collect(Collectors.groupingBy(Permit::station));
         inDoubtCount = permits.stream()
@@ -141,8 +145,10 @@ public final class GridView {
             sections.put(model.getSectionId(section), coloring.getColor(section));
         }
         Map<String, Reading> readings = new LinkedHashMap<>();
+        Map<String, LastKnownValue> lastKnown = new LinkedHashMap<>();
         List<String> sensorsOutOfService = new ArrayList<>();
         for (int point : model.getStationPoints(station)) {
+            lastKnown.computeIfAbsent(model.getPoints().getId(point), id -> lastKnownByPoint.get(point));
             readings.put(model.getPoints().getId(point), topology.getReading(point));
             if (!model.isSwitch(point) && topology.isOutOfService(point)) {
                 sensorsOutOfService.add(model.getPoints().getId(point));
@@ -157,7 +163,8 @@ public final class GridView {
                 readings,
                 permitsByStation.getOrDefault(stationId, List.of()),
                 tags.stream().filter(tag -> tag.stations().contains(stationId)).toList(),
-                sensorsOutOfService);
+                sensorsOutOfService,
+                lastKnown);
     }
 
     private List<StationSummary> getSummaries() {

@@ -1,7 +1,7 @@
 package io.interlock.gateway.proxy;
 
 import io.interlock.core.api.Request;
-import io.interlock.core.model.Action;
+import io.interlock.core.telemetry.RelayedCommand;
 import io.interlock.gateway.uplink.LeaderChannel;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
@@ -51,7 +51,9 @@ public final class ProxyClient implements LeaderChannel.Listener {
     }
 
     /** Reports an execute that was relayed in shadow mode. Thread-safe. */
-    void reportRelayedCommand(String station, String device, Action action) {}
+    void reportRelayedCommand(RelayedCommand command) {
+        leader.getLoop().execute(() -> leader.sendToLeader(new GatewayToReplica.RelayReport(command)));
+    }
 
     @Override
     public void onNewLeader() {

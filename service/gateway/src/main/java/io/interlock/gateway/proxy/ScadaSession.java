@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.telemetry.RelayedCommand;
 import io.interlock.gateway.iec104.StationChannel;
 import io.interlock.gateway.proxy.RawAsdu.Category;
 import io.interlock.iec104.asdu.AsduCodec;
@@ -156,8 +157,11 @@ final class ScadaSession {
             Action action = target.decodeAction(relayed);
             if (action != null) {
                 proxy.client()
-                        .reportRelayedCommand(
-                                target.station().station(), target.point().point(), action);
+                        .reportRelayedCommand(new RelayedCommand(
+                                target.station().station(),
+                                target.point().point(),
+                                action,
+                                target.isSynchronizeAddress()));
             }
         }
     }

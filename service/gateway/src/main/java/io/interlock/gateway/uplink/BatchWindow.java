@@ -39,6 +39,10 @@ final class BatchWindow {
         return batches.size() >= MAX_BATCHES || itemCount >= MAX_ITEMS;
     }
 
+    long getNextBatchId() {
+        return lastBatchId + 1;
+    }
+
     int getBatchCount() {
         return batches.size();
     }

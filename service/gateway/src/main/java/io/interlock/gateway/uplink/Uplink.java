@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.telemetry.StationSetup;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.GatewayAlarms;
@@ -55,6 +56,7 @@ public final class Uplink implements LeaderChannel {
     private final EventLoop loop;
     private final GatewayMetrics metrics;
     private final ActiveStreams streams;
+    private final SetupReporter setupReporter;
     private final GatewayAlarms alarms = new GatewayAlarms();
     private final BatchWindow window = new BatchWindow();
     private final List<ReplicaConnection> replicas = new ArrayList<>();
@@ -89,7 +91,8 @@ public final class Uplink implements LeaderChannel {
         }
     }
 
-    public Uplink(EventLoop loop, StreamQueue queue, GatewayMetrics metrics) {
+    public Uplink(EventLoop loop, StreamQueue queue, GatewayMetrics metrics, List<StationSetup> setups) {
+        setupReporter = new SetupReporter(setups);
         this.loop = loop;
         lastLeaderMessageNs = loop.getMonotonicTimeNs();
         this.metrics = metrics;
@@ -166,6 +169,7 @@ public final class Uplink implements LeaderChannel {
             case Catalog catalog -> onCatalog(sender, catalog);
             case BatchCommitted committed -> {
                 window.removeCommitted(committed.batchId());
+                setupReporter.handleCommit(committed.batchId());
                 lastProgressNs = loop.getMonotonicTimeNs();
             }
             case SnapshotRequest request -> request.stations().forEach(streams::requestSnapshot);
@@ -228,6 +232,7 @@ public final class Uplink implements LeaderChannel {
     private void resendUncommitted(Leader target, Set<String> changedStations) {
         List<List<StationReport>> uncommitted = window.drainForResend(
                 station -> cluster.stations().containsKey(station) && !changedStations.contains(station));
+        setupReporter.sendSetups(target.connection, target.heartbeat.incarnation(), window.getNextBatchId());
         alarms.requestReport();
         streams.resendLinksAndWatermarks();
         sendBatch(target, List.of(), true, streams.drainChangedLinks());

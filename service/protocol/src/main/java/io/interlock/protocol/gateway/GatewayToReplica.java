@@ -5,7 +5,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.format.SinceLevel;
+import io.interlock.core.telemetry.RelayedCommand;
 import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.telemetry.StationSetup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = GatewayToReplica.ProxyRequest.class, name = "proxyRequest"),
     @JsonSubTypes.Type(value = GatewayToReplica.ProxyRelease.class, name = "proxyRelease"),
     @JsonSubTypes.Type(value = GatewayToReplica.AlarmReport.class, name = "alarmReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.SetupReport.class, name = "setupReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.RelayReport.class, name = "relayReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
 })
 public sealed interface GatewayToReplica {
@@ -38,6 +42,19 @@ public sealed interface GatewayToReplica {
             List<String> points,
             String message,
             @Nullable String alarmId) {}
+
+    /**
+     * A part of the gateway's IEC 60870-5-104 configuration. All parts precede its first batch to each leader, until such a
+     * batch is committed.
+     *
+     * @param allStations in the last part, the stations of all parts
+     */
+    @SinceLevel(2)
+    record SetupReport(List<StationSetup> setups, @Nullable List<String> allStations) implements GatewayToReplica {}
+
+    /** Precedes the telemetry that {@code command} causes. It is sent at most once. */
+    @SinceLevel(2)
+    record RelayReport(RelayedCommand command) implements GatewayToReplica {}
 
     /**
      * Telemetry, to be applied in order: {@code reports}, then {@code links}. A gateway has a bounded number of

@@ -1,5 +1,6 @@
 package io.interlock.protocol.http;
 
+import io.interlock.core.api.LastKnownValue;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Tag;
@@ -8,7 +9,10 @@ import io.interlock.core.topology.SectionColor;
 import java.util.List;
 import java.util.Map;
 
-/** Everything that the diagram of a station shows, at one version. Maps are keyed by section id and by point id. */
+/** Everything that the diagram of a station shows, at one version. Maps are keyed by section id and by point id.
+ *
+ * @param lastKnown the earlier values of the unknown points, with their ages at this version
+ */
 public record StationColoring(
         String station,
         long networkVersion,
@@ -18,8 +22,9 @@ public record StationColoring(
         Map<String, Reading> readings,
         List<Permit> permits,
         List<Tag> tags,
-        List<String> sensorsOutOfService) {
-    /** Compares everything but the version and the link's age, which change continuously. */
+        List<String> sensorsOutOfService,
+        Map<String, LastKnownValue> lastKnown) {
+    /** Compares everything but the version and the ages, which change continuously. */
     public boolean hasSameContent(StationColoring other) {
         return link.status() == other.link.status()
                 && sections.equals(other.sections)

@@ -36,6 +36,7 @@ public final class CommittedState {
     private final RecordOverlay unwrittenRecords;
     private final List<CommitListener> listeners = new ArrayList<>();
 
+    private final List<Consumer<EncodedEntry>> entryListeners = new ArrayList<>();
     private InterlockState state = new InterlockState(models);
     private long archivedVersion;
     private long snapshotDueLogTimeMs = Long.MAX_VALUE;
@@ -65,6 +66,11 @@ public final class CommittedState {
     /** Returns a lookup that covers every committed entry. */
     public RecordLookup getRecords() {
         return unwrittenRecords;
+    }
+
+    /** Adds a {@code listener} for each entry that was applied. It runs before those of {@link #addListener}. */
+    public void addEntryListener(Consumer<EncodedEntry> listener) {
+        entryListeners.add(listener);
     }
 
     public void addListener(CommitListener listener) {
@@ -121,6 +127,7 @@ public final class CommittedState {
             environment.backgroundExecutor().execute(state.createModelPreparation());
         }
         publishHandles();
+        entryListeners.forEach(listener -> listener.accept(encoded));
         listeners.forEach(listener -> listener.onCommit(version, effects));
     }
 

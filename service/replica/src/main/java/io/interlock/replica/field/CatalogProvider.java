@@ -1,5 +1,8 @@
 package io.interlock.replica.field;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.interlock.core.api.GridSettings;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.codec.BinaryCodec;
@@ -10,25 +13,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The catalog of one model. It is encoded once, on first use, and never on the state thread. */
+/** The catalog of one model and threshold. It is encoded once, on first use, and never on the state thread. */
 final class CatalogProvider {
     private final String modelHash;
     private final GridModel model;
     private final double liveVoltagePercent;
     private byte[] frame = {};
 
-    CatalogProvider(InterlockState state, double liveVoltagePercent) {
+    CatalogProvider(InterlockState state, GridSettings initialSettings) {
         this.modelHash = state.getEncodedModel().hash();
         this.model = state.getModel();
-        this.liveVoltagePercent = liveVoltagePercent;
+        this.liveVoltagePercent =
+                requireNonNullElse(state.findSettings(), initialSettings).liveVoltagePercent();
     }
 
     String getCatalogId() {
         return modelHash + "@" + liveVoltagePercent;
     }
 
-    boolean describesModelOf(InterlockState state) {
-        return modelHash.equals(state.getEncodedModel().hash());
+    boolean describesState(InterlockState state) {
+        GridSettings settings = state.findSettings();
+        return modelHash.equals(state.getEncodedModel().hash())
+                && (settings == null || settings.liveVoltagePercent() == liveVoltagePercent);
     }
 
     synchronized byte[] encodeCatalog() {
@@ -50,7 +56,7 @@ final class CatalogProvider {
             if (model.isSwitch(point)) {
                 switches.add(pointId);
             } else {
-                double nominalKv = model.getNode(model.getNode1(point)).nominalKv();
+                double nominalKv = model.getSensorNominalKv(point);
                 sensors.add(new SensorThreshold(pointId, nominalKv * liveVoltagePercent / 100));
             }
         }

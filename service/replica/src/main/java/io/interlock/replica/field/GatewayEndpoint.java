@@ -116,7 +116,8 @@ public final class GatewayEndpoint implements CommitListener {
         if (leadership == null) {
             return;
         }
-        if (effects.modelChanged()) {
+        if (effects.modelChanged()
+                || !leadership.catalog().describesState(context.committed().getState())) {
             leadership = leadership.withCatalog(getCurrentCatalog());
             sessionByGateway.values().forEach(this::sendHeartbeat);
         }
@@ -164,25 +165,34 @@ public final class GatewayEndpoint implements CommitListener {
         heartbeatsWithoutContact = 0;
         if (message instanceof GatewayToReplica.KeepAlive) {
             session.sendMessage(new ReplicaToGateway.KeepAliveReply());
-        } else if (leadership != null && message instanceof GatewayToReplica.CatalogRequest) {
-            sendCatalog(leadership.catalog(), session);
-        } else if (leadership != null && message instanceof GatewayToReplica.AlarmReport report) {
-            handleAlarmReport(leadership.sequencer(), session, report);
-        } else if (leadership != null && message instanceof ReportBatch batch) {
-            handleBatch(leadership, session, batch, frameBytes);
-        } else if (leadership != null && message instanceof GatewayToReplica.ConnectionReport connectionReport) {
-            leadership.activeGateways().applyReport(session.getGatewayId(), connectionReport);
-        } else if (leadership != null && message instanceof GatewayToReplica.ProxyRequest request) {
-            leadership.proxyRequests().submitRequest(session, request);
-        } else if (leadership != null && message instanceof GatewayToReplica.ProxyRelease release) {
-            leadership.proxyRequests().releaseRequest(release.requestId());
+        } else if (leadership != null) {
+            handleLeaderMessage(leadership, session, message, frameBytes);
+        }
+    }
+
+    private void handleLeaderMessage(
+            Leadership leader, GatewaySession session, GatewayToReplica message, int frameBytes) {
+        String gateway = session.getGatewayId();
+        switch (message) {
+            case GatewayToReplica.KeepAlive ignored -> {}
+            case GatewayToReplica.CatalogRequest ignored -> sendCatalog(leader.catalog(), session);
+            case ReportBatch batch -> handleBatch(leader, session, batch, frameBytes);
+            case GatewayToReplica.AlarmReport report -> handleAlarmReport(leader.sequencer(), session, report);
+            case GatewayToReplica.SetupReport report ->
+                CommissioningReports.submitSetups(leader.sequencer(), gateway, report);
+            case GatewayToReplica.RelayReport report ->
+                CommissioningReports.submitRelay(leader.sequencer(), gateway, report.command());
+            case GatewayToReplica.ConnectionReport report ->
+                leader.activeGateways().applyReport(gateway, report);
+            case GatewayToReplica.ProxyRequest request -> leader.proxyRequests().submitRequest(session, request);
+            case GatewayToReplica.ProxyRelease release -> leader.proxyRequests().releaseRequest(release.requestId());
         }
     }
 
     private CatalogProvider getCurrentCatalog() {
         InterlockState state = context.committed().getState();
-        if (cachedCatalog == null || !cachedCatalog.describesModelOf(state)) {
-            cachedCatalog = new CatalogProvider(state, context.settings().liveVoltagePercent());
+        if (cachedCatalog == null || !cachedCatalog.describesState(state)) {
+            cachedCatalog = new CatalogProvider(state, context.settings().initialSettings());
         }
         return cachedCatalog;
     }
@@ -190,7 +200,7 @@ public final class GatewayEndpoint implements CommitListener {
     private void handleBatch(Leadership leader, GatewaySession session, ReportBatch batch, int frameBytes) {
         if (batch.term() != leader.sequencer().getClock().term()
                 || !batch.catalogId().equals(leader.catalog().getCatalogId())
-                || !leader.catalog().describesModelOf(leader.sequencer().getSpeculativeState())) {
+                || !leader.catalog().describesState(leader.sequencer().getSpeculativeState())) {
             return;
         }
         List<StationReport> reports = leader.streams().selectReports(session.getGatewayId(), batch);

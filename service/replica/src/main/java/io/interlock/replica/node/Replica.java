@@ -31,6 +31,9 @@ import io.interlock.replica.routing.OperationReceiver;
 import io.interlock.replica.routing.OperationRouter;
 import io.interlock.replica.sequencer.OperationExecutor;
 import io.interlock.replica.sequencer.Sequencer;
+import io.interlock.replica.supervision.ObservationRecorder;
+import io.interlock.replica.supervision.ScanScheduler;
+import io.interlock.replica.supervision.SupervisionMetrics;
 import io.interlock.replication.LogListener;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.transport.Cancellable;
@@ -65,11 +68,13 @@ public final class Replica implements LogListener {
     private final GatewayEndpoint gateways;
     private final GatewayFailover gatewayFailover;
     private final StatusTracker statusTracker;
+    private final ObservationRecorder observations;
     private final ReplicaService service;
     private final List<Cancellable> tasks = new ArrayList<>();
 
     private OperationReceiver receiver = new OperationReceiver(0);
     private @Nullable Sequencer sequencer;
+    private Cancellable gridScans = () -> {};
     private boolean isLeadershipPublished;
 
     private Replica(ReplicaSettings settings, ReplicaEnvironment environment) {
@@ -92,6 +97,10 @@ public final class Replica implements LogListener {
         service = new LocalReplicaService(context, router, statusTracker);
         context.committed().addListener(gateways);
         context.committed().addListener(statusTracker);
+        observations = new ObservationRecorder(context);
+        context.committed().addEntryListener(observations::handleEntry);
+        context.committed().addListener(observations);
+        context.committed().addListener(new SupervisionMetrics(context));
         context.committed().addListener(idleChecker);
     }
 
@@ -237,6 +246,7 @@ public final class Replica implements LogListener {
         }
         Sequencer leader = new Sequencer(context, clock, incarnation);
         sequencer = leader;
+        gridScans = ScanScheduler.start(context, leader);
         receiver.startExecuting(
                 clock.hasJumped() ? OptionalLong.empty() : OptionalLong.of(state.getTerm()),
                 (senderId, request) -> executor.executeOperation(
@@ -268,6 +278,7 @@ public final class Replica implements LogListener {
     private void endLeadership() {
         if (sequencer != null) {
             sequencer.close();
+            gridScans.cancel();
             sequencer = null;
             receiver = new OperationReceiver(0);
             isLeadershipPublished = false;
@@ -284,6 +295,7 @@ public final class Replica implements LogListener {
                 sequencer.upgradeFormatLevel();
             }
         }
+        observations.flushObservations(sequencer);
         router.expireCalls();
         context.readBarrier().expireWaiters();
         context.committed().getArchiveWriter().scheduleWrite(environment.backgroundExecutor());

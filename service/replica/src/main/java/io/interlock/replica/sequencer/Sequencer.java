@@ -156,6 +156,7 @@ public final class Sequencer {
     public void upgradeFormatLevel() {
         LOGGER.info("Raising the format level to {}", FormatLevel.NEWEST);
         speculative.advanceTime().decideUpgrade(FormatLevel.NEWEST);
+        speculative.initializeSettings();
         pipeline.appendOpenBatch();
     }
 

@@ -1,5 +1,6 @@
 package io.interlock.replica.sequencer;
 
+import io.interlock.core.api.GridSettings;
 import io.interlock.core.state.Decider;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
@@ -48,6 +49,17 @@ final class SpeculativeState {
                     .formatted(context.committed().getState().getVersion(), state.getIncarnation());
             LOGGER.warn("{}", description);
             decider.decideRestore(new EntryContent.Restore(incarnation, description));
+        }
+        initializeSettings();
+    }
+
+    /** Logs the settings of this replica's configuration, if the cluster has none yet and can replicate them. */
+    void initializeSettings() {
+        GridSettings configured = context.settings().initialSettings();
+        if (state.findSettings() == null) {
+            decider.decideReport(new EntryContent.InitialSettings(configured));
+        } else if (!configured.equals(state.findSettings())) {
+            LOGGER.info("Using the replicated {}, not the configured {}", state.findSettings(), configured);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.interlock.server.process;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.GridSettings;
 import io.interlock.replica.ReplicaSettings;
 import io.interlock.replication.ReplicationSettings;
 import io.interlock.replication.storage.FileStorage;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderTimeoutMs how long a follower waits for a silent leader
  * @param requestTimeoutMs the time after which an unanswered request gets status 503
  * @param maxPendingRequestsPerUser the unanswered requests of one user beyond which more get status 429
- * @param liveVoltagePercent the share of nominal voltage from which a sensor is live; equal on all replicas
+ * @param liveVoltagePercent the initial value of the replicated setting
  * @param snapshotIntervalEntries the number of log entries between snapshots
  * @param historyRetentionHours how long the telemetry that replays past decisions is kept
  */
@@ -82,7 +83,8 @@ public record ReplicaConfiguration(
         return new ReplicaSettings(
                 id,
                 gatewayAddress,
-                Objects.requireNonNullElse(liveVoltagePercent, ReplicaSettings.DEFAULT_LIVE_VOLTAGE_PERCENT),
+                new GridSettings(
+                        Objects.requireNonNullElse(liveVoltagePercent, ReplicaSettings.DEFAULT_LIVE_VOLTAGE_PERCENT)),
                 Objects.requireNonNullElse(requestTimeoutMs, ReplicaSettings.DEFAULT_REQUEST_TIMEOUT_MS),
                 Objects.requireNonNullElse(
                         maxPendingRequestsPerUser, ReplicaSettings.DEFAULT_MAX_PENDING_REQUESTS_PER_USER));

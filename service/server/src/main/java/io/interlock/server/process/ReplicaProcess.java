@@ -45,8 +45,8 @@ public final class ReplicaProcess implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaProcess.class);
     private static final long SHUTDOWN_STEP_TIMEOUT_SECONDS = 2;
 
-    /** Archiving, a snapshot and two model compilations can run at once. */
-    private static final int BACKGROUND_THREAD_COUNT = 4;
+    /** Archiving, a snapshot, two model compilations, the alarm scan and shadow observations can run at once. */
+    private static final int BACKGROUND_THREAD_COUNT = 6;
 
     private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
     private final CompletableFuture<String> fatalError = new CompletableFuture<>();

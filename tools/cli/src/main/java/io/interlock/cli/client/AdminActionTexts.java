@@ -14,10 +14,12 @@ final class AdminActionTexts {
         return switch (action) {
             case AdminAction.SetRuleMode setting -> describeSetting(setting);
             case AdminAction.CreateUser(User user) -> "create " + describeUser(user);
-            case AdminAction.UpdateUser(User user) -> "update " + describeUser(user);
+            case AdminAction.UpdateUser update -> "update " + describeUser(update.user());
             case AdminAction.IssueToken token -> "issue the token '%s' for %s".formatted(token.label(), token.user());
             case AdminAction.SuspendSensor(String sensor, long durationSeconds) ->
                 "take sensor %s out of service for %d min".formatted(sensor, Math.ceilDiv(durationSeconds, 60));
+            case AdminAction.SetLiveVoltage(double percent) ->
+                "count a sensor as live from " + percent + "% of its nominal voltage";
             case AdminAction.ResumeSensor(String sensor) -> "return sensor " + sensor + " to service";
             case AdminAction.RemoveTagOwner(String tagId, String owner) -> "remove " + owner + " from tag " + tagId;
             case AdminAction.ActivateModel model ->

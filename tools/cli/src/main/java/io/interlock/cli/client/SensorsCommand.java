@@ -5,6 +5,7 @@ import io.interlock.cli.Subcommand;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.SensorOutage;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,5 +41,17 @@ public final class SensorsCommand extends ClientCommand {
     @Command(name = "resume", description = "Propose to return a sensor to service early.")
     int resumeSensor(@Parameters(paramLabel = "SENSOR") String sensor, @Mixin Justification justification) {
         return proposeChange(new AdminAction.ResumeSensor(sensor), justification.text);
+    }
+
+    @Command(name = "threshold", description = "Show the share of nominal voltage from which a sensor is live.")
+    int showThreshold() {
+        return printReply(
+                session -> session.getAdministration().getSettings(),
+                settings -> Stream.of(settings.liveVoltagePercent() + "%"));
+    }
+
+    @Command(name = "set-threshold", description = "Propose another such share.")
+    int setThreshold(@Parameters(paramLabel = "PERCENT") double percent, @Mixin Justification justification) {
+        return proposeChange(new AdminAction.SetLiveVoltage(percent), justification.text);
     }
 }

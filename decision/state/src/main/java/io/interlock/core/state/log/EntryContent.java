@@ -3,12 +3,16 @@ package io.interlock.core.state.log;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.GridSettings;
+import io.interlock.core.api.Observation;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.User;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.telemetry.RelayedCommand;
 import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.telemetry.StationSetup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,11 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = EntryContent.Restore.class, name = "restore"),
     @JsonSubTypes.Type(value = EntryContent.Telemetry.class, name = "telemetry"),
     @JsonSubTypes.Type(value = EntryContent.AlarmChanges.class, name = "alarmChanges"),
+    @JsonSubTypes.Type(value = EntryContent.Setups.class, name = "setups"),
+    @JsonSubTypes.Type(value = EntryContent.Relay.class, name = "relay"),
+    @JsonSubTypes.Type(value = EntryContent.Findings.class, name = "findings"),
+    @JsonSubTypes.Type(value = EntryContent.Observations.class, name = "observations"),
+    @JsonSubTypes.Type(value = EntryContent.InitialSettings.class, name = "initialSettings"),
     @JsonSubTypes.Type(value = EntryContent.Answer.class, name = "answer")
 })
 public sealed interface EntryContent {
@@ -74,6 +83,26 @@ public sealed interface EntryContent {
     /** Alarms that the leader or a gateway raises or withdraws. */
     @SinceLevel(2)
     record AlarmChanges(List<AlarmChange> changes) implements EntryContent {}
+
+    /** The stations whose setup in {@code gateway} is new or changed, and those that it no longer dials. */
+    @SinceLevel(2)
+    record Setups(String gateway, List<StationSetup> setups, List<String> removedStations) implements EntryContent {}
+
+    /** A command that {@code gateway} relayed. */
+    @SinceLevel(2)
+    record Relay(String gateway, RelayedCommand command) implements EntryContent {}
+
+    /** The findings of a scan that differ from the previous ones, and the alarms that follow. */
+    @SinceLevel(2)
+    record Findings(List<StationFindings> stations, List<AlarmChange> alarms) implements EntryContent {}
+
+    /** The observations of movements up to the one with {@code lastSequence}. */
+    @SinceLevel(2)
+    record Observations(List<Observation> observations, long lastSequence) implements EntryContent {}
+
+    /** The settings in the configuration of the first leader that can replicate them. */
+    @SinceLevel(2)
+    record InitialSettings(GridSettings settings) implements EntryContent {}
 
     /**
      * An answered request.

@@ -1,40 +1,261 @@
 package io.interlock.core.state.supervision;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.LastKnownValue;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.PointVerification;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.log.AlarmChange;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.StationFindings;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.Transaction;
+import io.interlock.core.telemetry.RelayedCommand;
+import io.interlock.core.telemetry.StationSetup;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The tables of this package. They stay empty below format level {@link #FORMAT_LEVEL}. */
-public record Supervision(AlarmTable alarms) {
+/** The tables of this package. They exist from format level {@link #FORMAT_LEVEL}. */
+public final class Supervision {
     public static final int FORMAT_LEVEL = 2;
 
+    final CopyOnWriteMap<String, AddressEvidence> evidence;
+    final CopyOnWriteMap<String, List<AwaitedCommand>> commands;
+    final PilotTable pilot;
+    PointHistoryTable points;
+    long movementRateLimitMs;
+    private final AlarmTable alarms;
+    private final CopyOnWriteMap<String, StationFindings> findings;
+    private @Nullable Set<String> cachedProxyUsers;
+
     /** The stored form. */
-    public record Snapshot(List<Alarm> alarms) {}
-
-    public static Supervision createEmpty() {
-        return fromSnapshot(new Snapshot(List.of()));
+    public record Snapshot(
+            List<Alarm> alarms,
+            List<PointHistory> points,
+            long movementRateLimitMs,
+            List<AddressEvidence> evidence,
+            List<AwaitedCommand> commands,
+            List<StationFindings> findings,
+            PilotTable.Snapshot pilot) {
+        public static final Snapshot EMPTY = new Snapshot(
+                List.of(), List.of(), 0, List.of(), List.of(), List.of(), new PilotTable.Snapshot(List.of(), 0));
     }
 
-    public static Supervision fromSnapshot(Snapshot snapshot) {
-        return new Supervision(new AlarmTable(snapshot.alarms()));
+    public Supervision(Snapshot snapshot, GridModel model) {
+        alarms = new AlarmTable(snapshot.alarms());
+        points = PointHistoryTable.loadTable(model, snapshot.points());
+        movementRateLimitMs = snapshot.movementRateLimitMs();
+        pilot = new PilotTable(snapshot.pilot());
+        evidence = new CopyOnWriteMap<>();
+        commands = new CopyOnWriteMap<>();
+        findings = new CopyOnWriteMap<>();
+        snapshot.evidence().forEach(value -> evidence.setValue(value.station(), value));
+        snapshot.commands().stream()
+                .collect(Collectors.groupingBy(AwaitedCommand::station))
+                .forEach(commands::setValue);
+        storeFindings(snapshot.findings());
     }
 
-    public Snapshot createSnapshot() {
-        return new Snapshot(alarms.getAlarms());
+    private Supervision(Supervision original) {
+        alarms = original.alarms.copy();
+        points = original.points.copy();
+        movementRateLimitMs = original.movementRateLimitMs;
+        pilot = original.pilot.copy();
+        evidence = original.evidence.copy();
+        commands = original.commands.copy();
+        findings = original.findings.copy();
     }
 
     public Supervision copy() {
-        return new Supervision(alarms.copy());
+        return new Supervision(this);
+    }
+
+    public Snapshot createSnapshot() {
+        return new Snapshot(
+                alarms.getAlarms(),
+                points.getHistories(),
+                movementRateLimitMs,
+                evidence.getValues(),
+                commands.getValues().stream().flatMap(List::stream).toList(),
+                findings.getValues(),
+                pilot.createSnapshot());
+    }
+
+    public AlarmTable getAlarms() {
+        return alarms;
+    }
+
+    public PilotTable getPilot() {
+        return pilot;
+    }
+
+    public @Nullable Movement findLastMovement(int device) {
+        return points.getHistory(device).lastMovement();
+    }
+
+    /** Returns the last known value that was reported for {@code point}, however old. */
+    public @Nullable Reading findKnownValue(int point, NetworkTables tables) {
+        Reading reported = tables.stations().getReported(point);
+        return reported.isUnknown() ? points.getHistory(point).lastKnown() : reported;
+    }
+
+    /** Returns null if the effective reading of {@code point} is known, or never was. */
+    public @Nullable LastKnownValue findLastKnownValue(int point, NetworkTables tables, long logTimeMs) {
+        Reading value =
+                tables.grid().getTopology().getReading(point).isUnknown() ? findKnownValue(point, tables) : null;
+        if (value == null) {
+            return null;
+        }
+        if (value == tables.stations().getReported(point)) {
+            int station = tables.grid().getModel().getPointStation(point);
+            return new LastKnownValue(
+                    value, tables.stations().getLink(station, logTimeMs).ageMs());
+        }
+        Long knownAtMs = points.getHistory(point).lastKnownLogTimeMs();
+        return new LastKnownValue(value, knownAtMs == null ? null : logTimeMs - knownAtMs);
+    }
+
+    public StationFindings getFindings(String station) {
+        return requireNonNullElse(
+                findings.findValue(station), new StationFindings(station, List.of(), List.of(), List.of(), List.of()));
+    }
+
+    public AddressEvidence getEvidence(String station) {
+        return requireNonNullElse(
+                evidence.findValue(station), new AddressEvidence(station, Map.of(), Map.of(), List.of()));
+    }
+
+    /** Returns the stations for which {@code gateway} has declared a setup. */
+    public List<String> listDeclaredStations(String gateway) {
+        return evidence.getValues().stream()
+                .filter(value -> value.setups().containsKey(gateway))
+                .map(AddressEvidence::station)
+                .toList();
+    }
+
+    /** Returns whether a gateway uses the account {@code name} for a SCADA proxy. */
+    public boolean isProxyUser(String name) {
+        if (cachedProxyUsers == null) {
+            cachedProxyUsers = evidence.getValues().stream()
+                    .flatMap(value -> value.setups().values().stream())
+                    .flatMap(setup -> Stream.ofNullable(setup.proxyUser()))
+                    .collect(Collectors.toSet());
+        }
+        return cachedProxyUsers.contains(name);
+    }
+
+    /** {@code station} must be in the model. */
+    public Commissioning getCommissioning(String station, NetworkTables tables) {
+        int index = tables.grid().getModel().getStations().requireIndex(station);
+        return new Commissioning(
+                getEvidence(station), tables.stations().getStream(index).gateways());
+    }
+
+    public List<AwaitedCommand> getAwaitedCommands(String station, long logTimeMs) {
+        List<AwaitedCommand> stored = commands.findValue(station);
+        return stored == null
+                ? List.of()
+                : stored.stream()
+                        .filter(command -> logTimeMs <= command.deadlineMs())
+                        .toList();
+    }
+
+    public void storeFindings(List<StationFindings> changed) {
+        changed.forEach(value -> findings.setValue(value.station(), value));
+    }
+
+    public void applySetups(EntryContent.Setups content, NetworkTables tables, Transaction transaction) {
+        cachedProxyUsers = null;
+        for (StationSetup setup : content.setups()) {
+            replaceEvidence(getEvidence(setup.station()).withSetup(content.gateway(), setup), tables, transaction);
+        }
+        for (String station : content.removedStations()) {
+            replaceEvidence(getEvidence(station).withSetup(content.gateway(), null), tables, transaction);
+        }
+        // A command that was sent to the previous addresses proves nothing about the new ones.
+        content.setups().forEach(setup -> commands.setValue(setup.station(), null));
+    }
+
+    public void applyRelay(RelayedCommand command, NetworkTables tables, Transaction transaction) {
+        new AddressMonitor(this, tables, transaction).trackRelay(command);
+    }
+
+    /** Stores those of {@code verifications} that differ from the current ones, for the current rows of {@code station}. */
+    public void applyVerifications(
+            String station, List<PointVerification> verifications, NetworkTables tables, Transaction transaction) {
+        Commissioning commissioning = getCommissioning(station, tables);
+        Map<String, AddressEvidence.Attestation> attestations = new HashMap<>();
+        for (PointVerification point : verifications) {
+            Long rowHash = commissioning.findRowHash(point.id());
+            if (rowHash != null && !point.equals(commissioning.getVerification(point.id()))) {
+                attestations.put(
+                        point.id(), new AddressEvidence.Attestation(rowHash, point.verified(), point.signedBy()));
+            }
+        }
+        replaceEvidence(getEvidence(station).withAttestations(attestations), tables, transaction);
     }
 
     /** Applies the consequences of what {@code transaction} has done to {@code tables}. */
     public void finishTransaction(
             NetworkTables tables, boolean isModelChanged, Supplier<String> alarmIdSupplier, Transaction transaction) {
+        GridModel model = tables.grid().getModel();
+        if (isModelChanged) {
+            points = points.migrateTable(tables);
+            commands.getValues().stream()
+                    .flatMap(List::stream)
+                    .filter(command -> model.getPoints().findIndex(command.device()) == IdIndex.ABSENT)
+                    .forEach(command -> commands.setValue(command.station(), null));
+        }
+        new MovementTracker(this, tables, transaction).trackTransaction();
         alarms.applyChanges(transaction.getAlarmChanges(), alarmIdSupplier, transaction);
         if (isModelChanged) {
-            alarms.retainStations(tables.grid().getModel(), transaction);
+            alarms.retainStations(model, transaction);
+        }
+    }
+
+    /** Stores and publishes {@code next}, and withdraws WRONG_DEVICE_MOVED for the points that it no longer suspects. */
+    void replaceEvidence(AddressEvidence next, NetworkTables tables, Transaction transaction) {
+        String station = next.station();
+        AddressEvidence previous = getEvidence(station);
+        if (next.equals(previous)) {
+            return;
+        }
+        evidence.setValue(station, next);
+        List<String> released = previous.suspicions().stream()
+                .map(AddressEvidence.Suspicion::point)
+                .filter(point -> !next.isSuspected(point))
+                .toList();
+        if (!released.isEmpty()) {
+            transaction.changeAlarm(
+                    AlarmChange.createWithdrawal(AlarmCode.WRONG_DEVICE_MOVED, station, released, List.of()));
+        }
+        GridModel model = tables.grid().getModel();
+        if (model.getStations().findIndex(station) != IdIndex.ABSENT) {
+            transaction.emitEvent(
+                    getCommissioning(station, tables).getProgress(model).withoutPoints());
+            samplePilotLink(station, tables, transaction);
+        }
+    }
+
+    void samplePilotLink(String station, NetworkTables tables, Transaction transaction) {
+        int index = tables.grid().getModel().getStations().findIndex(station);
+        if (index != IdIndex.ABSENT && evidence.findValue(station) != null) {
+            long logTimeMs = transaction.getLogTimeMs();
+            pilot.sampleLink(
+                    tables.stations().getLink(index, logTimeMs),
+                    getCommissioning(station, tables).isShadow(),
+                    logTimeMs);
         }
     }
 }

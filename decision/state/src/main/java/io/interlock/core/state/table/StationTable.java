@@ -112,11 +112,16 @@ public final class StationTable {
         return reportedCodes;
     }
 
-    Reading getReported(int point) {
+    /** Returns the last value that the station reported, however old it is. */
+    public Reading getReported(int point) {
         return STORED_READINGS.get(reportedCodes[point]);
     }
 
     void setReported(int point, Reading reading, Transaction transaction) {
+        if (reading != getReported(point)) {
+            transaction.addReportedChange(new ReportedChange(
+                    point, getReported(point), reading, streams[model.getPointStation(point)].watermark()));
+        }
         reportedCodes[point] = (byte) STORED_READINGS.indexOf(reading);
         grid.updateReading(point, computeEffectiveReading(point), transaction);
     }

@@ -14,6 +14,7 @@ public final class Transaction {
     private final long wallTimeMs;
     private final int formatLevel;
     private final List<Event> events = new ArrayList<>();
+    private final List<ReportedChange> reportedChanges = new ArrayList<>();
     private final List<AlarmChange> alarmChanges = new ArrayList<>();
 
     public Transaction(long version, long logTimeMs, long wallTimeMs, int formatLevel) {
@@ -59,5 +60,13 @@ public final class Transaction {
 
     public List<AlarmChange> getAlarmChanges() {
         return alarmChanges;
+    }
+
+    void addReportedChange(ReportedChange change) {
+        reportedChanges.add(change);
+    }
+
+    public List<ReportedChange> getReportedChanges() {
+        return reportedChanges;
     }
 }

@@ -3,9 +3,12 @@ package io.interlock.server.http.events;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.Observation;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.Tag;
 import io.interlock.protocol.codec.Json;
 import io.vertx.core.buffer.Buffer;
@@ -24,6 +27,9 @@ enum EventType {
     TAG,
     CHANGE,
     ALARM,
+    MOVEMENT,
+    OBSERVATION,
+    COMMISSIONING,
     COLORS,
     LINK,
     OVERVIEW,
@@ -47,6 +53,9 @@ enum EventType {
             case Permit permit -> PERMIT;
             case RuleOverride override -> OVERRIDE;
             case Tag tag -> TAG;
+            case Movement movement -> MOVEMENT;
+            case Observation observation -> OBSERVATION;
+            case StationCommissioning progress when progress.points().isEmpty() -> COMMISSIONING;
             case Alarm alarm -> ALARM;
             case AdminChange change -> CHANGE;
             default -> null;

@@ -6,6 +6,8 @@ import static io.vertx.core.http.HttpMethod.POST;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.GridSettings;
+import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.SensorOutage;
@@ -16,6 +18,7 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.server.http.routing.Route;
 import io.interlock.server.http.routing.Route.Access;
 import java.util.List;
+import java.util.Optional;
 
 /** Users, tokens, rule modes and the changes that need two administrators. */
 final class AdministrationRoutes {
@@ -51,6 +54,15 @@ final class AdministrationRoutes {
                 Route.define(GET, "/v1/rules", "Get the configured rule modes; other rules have their default")
                         .replyWith(
                                 RuleModes.class, exchange -> context.readState(exchange, InterlockState::getRuleModes)),
+                Route.define(GET, "/v1/settings", "Get the live-voltage threshold")
+                        .replyWith(
+                                GridSettings.class,
+                                exchange -> context.readState(
+                                        exchange,
+                                        state -> Optional.ofNullable(state.findSettings())
+                                                .orElseThrow(
+                                                        () -> RejectedException.createConflict(
+                                                                "Each replica uses its own liveVoltagePercent until all are upgraded")))),
                 Route.define(GET, "/v1/sensor-outages", "List the voltage sensors that are out of service")
                         .replyWithList(
                                 SensorOutage.class,

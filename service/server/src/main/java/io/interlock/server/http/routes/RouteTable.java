@@ -32,6 +32,8 @@ public final class RouteTable {
         routes.addAll(CommandRoutes.createOverrideRoutes(context));
         routes.addAll(CommandRoutes.createTagRoutes(context));
         routes.addAll(AlarmRoutes.createRoutes(context));
+        routes.addAll(MovementRoutes.createRoutes(context));
+        routes.addAll(CommissioningRoutes.createRoutes(context));
         routes.addAll(new DecisionRoutes(context).createRoutes());
         routes.addAll(new GridRoutes(context).createRoutes(eventHub));
         routes.addAll(AdministrationRoutes.createChangeRoutes(context));

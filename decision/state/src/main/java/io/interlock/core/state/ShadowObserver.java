@@ -1,0 +1,150 @@
+package io.interlock.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.Observation;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.topology.TopologyState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the log on its own copy of the state, and checks each movement at a station in shadow mode as a command. It
+ * may therefore run on any thread, at any distance behind the log.
+ */
+public final class ShadowObserver {
+    /** Exceeds the number of changes in one entry. */
+    private static final long SEQUENCES_PER_VERSION = 1 << 22;
+
+    private final InterlockState state;
+    private final Map<String, Departure> departureByDevice = new HashMap<>();
+
+    /** {@code sequence} orders the movements, and is equal on all replicas. */
+    public record Result(long sequence, Observation observation) {}
+
+    private record Departure(Action action, List<Reason> reasons, long networkVersion) {}
+
+    private record Arrival(int device, int indexInEntry, Departure departure) {}
+
+    /** Creates an observer that owns {@code state}. */
+    public ShadowObserver(InterlockState state) {
+        this.state = state;
+    }
+
+    /** Applies the next {@code entry}. The movements that start in it beyond {@code maxCheckCount} stay unobserved. */
+    public List<Result> applyEntry(LogEntry entry, int maxCheckCount) {
+        EntryScan scan = new EntryScan(maxCheckCount);
+        if (entry.content() instanceof EntryContent.Telemetry telemetry) {
+            telemetry.reports().stream()
+                    .filter(report -> report.hasData()
+                            && state.getSupervision().getPilot().isShadow(report.station()))
+                    .forEach(scan::scanReport);
+        }
+        state.applyEntry(entry, entry.term());
+        return scan.arrivals.stream().map(this::createResult).toList();
+    }
+
+    private Result createResult(Arrival arrival) {
+        Departure departure = arrival.departure();
+        Movement last = requireNonNull(state.findLastMovement(arrival.device()));
+        return new Result(
+                state.getVersion() * SEQUENCES_PER_VERSION + arrival.indexInEntry(),
+                new Observation(
+                        last.device(),
+                        last.station(),
+                        departure.action(),
+                        departure.reasons().isEmpty() ? Outcome.PERMITTED : Outcome.REFUSED,
+                        departure.reasons(),
+                        departure.networkVersion(),
+                        last.action() == departure.action() ? last.cause() : Movement.Cause.UNCOMMANDED,
+                        last.networkVersion(),
+                        last.wallTimeMs()));
+    }
+
+    /** Finds the movements in one entry while the state is still that before it. */
+    private final class EntryScan {
+        final List<Arrival> arrivals = new ArrayList<>();
+        private final GridModel model = state.getModel();
+        private final Map<Integer, Position> positions = new HashMap<>();
+        private int remainingCheckCount;
+        private int movementCount;
+
+        private record Position(@Nullable Reading lastKnown, boolean isReported) {}
+
+        EntryScan(int maxCheckCount) {
+            remainingCheckCount = maxCheckCount;
+        }
+
+        void scanReport(StationReport report) {
+            if (report.snapshot() != null) {
+                Map<String, PointValue> values = new HashMap<>();
+                report.snapshot().readings().forEach(reading -> values.put(reading.point(), reading.value()));
+                for (int point : model.getStationPoints(model.getStations().requireIndex(report.station()))) {
+                    scanValue(point, values.get(model.getPoints().getId(point)));
+                }
+            }
+            report.changes()
+                    .forEach(change -> scanValue(model.getPoints().requireIndex(change.point()), change.value()));
+        }
+
+        private void scanValue(int point, @Nullable PointValue value) {
+            if (!model.isSwitch(point)) {
+                return;
+            }
+            Position previous = positions.computeIfAbsent(
+                    point,
+                    key -> new Position(
+                            state.getSupervision().findKnownValue(point, state.getTables()),
+                            !state.getTables().stations().getReported(point).isUnknown()));
+            Reading origin = previous.lastKnown();
+            boolean isKnown = value == PointValue.OPEN || value == PointValue.CLOSED;
+            Reading current = value == PointValue.OPEN ? Reading.OPEN : Reading.CLOSED;
+            positions.put(point, new Position(isKnown ? current : origin, isKnown));
+            String device = model.getPoints().getId(point);
+            if (origin == null || (isKnown && current == origin)) {
+                departureByDevice.remove(device);
+                return;
+            }
+            if (previous.isReported() && remainingCheckCount-- > 0) {
+                departureByDevice.put(device, checkDeparture(point, origin));
+            }
+            if (isKnown) {
+                Departure departure = departureByDevice.remove(device);
+                if (departure != null) {
+                    arrivals.add(new Arrival(point, movementCount, departure));
+                }
+                movementCount++;
+            }
+        }
+
+        private Departure checkDeparture(int device, Reading origin) {
+            ModelDefinition.Switch definition = model.getSwitch(device);
+            Action action = origin == Reading.OPEN ? Action.CLOSE : Action.OPEN;
+            boolean synchronize =
+                    state.getSupervision().getAwaitedCommands(definition.station(), state.getLogTimeMs()).stream()
+                            .anyMatch(command -> command.device().equals(definition.id()) && command.synchronize());
+            TopologyState topology = state.getTopology();
+            Reading reading = topology.getReading(device);
+            // The two differ for a reclose that arrives in the same entry as its trip.
+            topology.setReading(device, reading.isUnknown() ? reading : origin);
+            SafetyChecker checker = state.createChecker(topology);
+            List<Reason> reasons = checker.checkCommand(checker.resolveCommand(definition.id(), action, synchronize))
+                    .reasons();
+            topology.setReading(device, reading);
+            return new Departure(action, reasons, state.getVersion());
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.interlock.core.state.supervision;
+
+import io.interlock.core.model.Action;
+import io.interlock.core.telemetry.StationSetup;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commissioning state of one IEC 60870-5-104 station.
+ *
+ * @param setups by gateway
+ * @param attestations by point id
+ */
+public record AddressEvidence(
+        String station,
+        Map<String, StationSetup> setups,
+        Map<String, Attestation> attestations,
+        List<Suspicion> suspicions) {
+    /** The evidence for the row with {@code rowHash}. */
+    public record Attestation(long rowHash, boolean verified, List<String> signedBy) {}
+
+    /** Blocks {@code point}, unless the commanded {@code device} still completes {@code action} by {@code deadlineMs}. */
+    public record Suspicion(String point, String device, Action action, long deadlineMs) {}
+
+    boolean isSuspected(String point) {
+        return !suspicions.isEmpty()
+                && suspicions.stream().anyMatch(suspicion -> suspicion.point().equals(point));
+    }
+
+    /** Replaces or removes the setup of {@code gateway}, and resets each point whose attested row it changes. */
+    AddressEvidence withSetup(String gateway, @Nullable StationSetup setup) {
+        StationSetup previous = setups.get(gateway);
+        Map<String, StationSetup> newSetups = new TreeMap<>(setups);
+        newSetups.compute(gateway, (key, value) -> setup);
+        Map<String, Attestation> remaining = new TreeMap<>(attestations);
+        remaining.entrySet().removeIf(entry -> hasRow(previous, entry) && !hasRow(setup, entry));
+        return new AddressEvidence(station, newSetups, remaining, suspicions);
+    }
+
+    /** Stores {@code added}. A point that it verifies is no longer suspected. */
+    AddressEvidence withAttestations(Map<String, Attestation> added) {
+        Map<String, Attestation> all = new TreeMap<>(attestations);
+        all.putAll(added);
+        return new AddressEvidence(station, setups, all, suspicions).withoutSuspicions(suspicion -> {
+            Attestation attestation = added.get(suspicion.point());
+            return attestation != null && attestation.verified();
+        });
+    }
+
+    /** Adds {@code suspicion}, and discards a first signature that was given without knowing of it. */
+    AddressEvidence withSuspicion(Suspicion suspicion) {
+        Map<String, Attestation> remaining = new TreeMap<>(attestations);
+        remaining.computeIfPresent(
+                suspicion.point(), (point, attestation) -> attestation.verified() ? attestation : null);
+        return new AddressEvidence(
+                station,
+                setups,
+                remaining,
+                Stream.concat(suspicions.stream(), Stream.of(suspicion)).toList());
+    }
+
+    AddressEvidence withoutSuspicions(Predicate<Suspicion> filter) {
+        return new AddressEvidence(
+                station,
+                setups,
+                attestations,
+                suspicions.stream().filter(filter.negate()).toList());
+    }
+
+    private static boolean hasRow(@Nullable StationSetup setup, Map.Entry<String, Attestation> attested) {
+        return setup != null
+                && Objects.equals(
+                        setup.rowHashes().get(attested.getKey()),
+                        attested.getValue().rowHash());
+    }
+}

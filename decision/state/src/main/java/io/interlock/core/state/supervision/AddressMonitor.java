@@ -1,0 +1,216 @@
+package io.interlock.core.state.supervision;
+
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.PointVerification;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.state.supervision.AddressEvidence.Suspicion;
+import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.Transaction;
+import io.interlock.core.telemetry.RelayedCommand;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the movements in one entry with the commands at their IEC 60870-5-104 station, to verify or suspect addresses. */
+final class AddressMonitor {
+    /** Exceeds the delivery of a command plus the travel of a motor drive. */
+    private static final long MOVEMENT_TIMEOUT_MS = 60_000;
+
+    private static final long SYNCHRONIZED_MOVEMENT_TIMEOUT_MS = 660_000;
+
+    private final Supervision supervision;
+    private final NetworkTables tables;
+    private final GridModel model;
+    private final Transaction transaction;
+    private final IntSet unexplainedDevices = new IntLinkedOpenHashSet();
+    private final Set<String> settledDevices = new LinkedHashSet<>();
+
+    AddressMonitor(Supervision supervision, NetworkTables tables, Transaction transaction) {
+        this.supervision = supervision;
+        this.tables = tables;
+        this.transaction = transaction;
+        model = tables.grid().getModel();
+    }
+
+    void trackPermit(Permit permit) {
+        if (permit.state() == PermitState.DISPATCHED
+                && supervision.getCommissioning(permit.station(), tables).isIec104()) {
+            replaceCommand(
+                    permit.station(),
+                    permit.device(),
+                    new AwaitedCommand(
+                            permit.station(),
+                            permit.device(),
+                            permit.action(),
+                            permit.synchronize(),
+                            false,
+                            false,
+                            computeDeadlineMs(permit.synchronize())));
+        } else if (permit.state() == PermitState.FAILED || permit.state() == PermitState.COMPLETED) {
+            // A movement in the same entry is still compared with the command.
+            settledDevices.add(permit.device());
+        }
+    }
+
+    void trackRelay(RelayedCommand relayed) {
+        // If the rows of two such commands were swapped, each switch would move as the other one's command says.
+        boolean isAmbiguous = getCommands(relayed.station()).stream()
+                .anyMatch(other -> other.action() == relayed.action()
+                        && !other.device().equals(relayed.device())
+                        && !isSuspected(other));
+        if (isAmbiguous) {
+            preventVerification(relayed.station(), relayed.device());
+        }
+        replaceCommand(
+                relayed.station(),
+                relayed.device(),
+                new AwaitedCommand(
+                        relayed.station(),
+                        relayed.device(),
+                        relayed.action(),
+                        relayed.synchronize(),
+                        true,
+                        !isAmbiguous,
+                        computeDeadlineMs(relayed.synchronize())));
+    }
+
+    /** Handles a report that the position of {@code device} is unknown. */
+    void trackDeparture(int device, boolean isTravelWithoutPermit) {
+        ModelDefinition.Switch definition = model.getSwitch(device);
+        List<AwaitedCommand> commands = getCommands(definition.station());
+        if (!commands.isEmpty()) {
+            preventVerification(definition.station(), definition.id());
+            if (isTravelWithoutPermit
+                    && commands.stream().noneMatch(command -> command.device().equals(definition.id()))) {
+                unexplainedDevices.add(device);
+            }
+        }
+    }
+
+    /** Handles the arrival of {@code device} in its opposite position, and returns the cause. */
+    Movement.Cause trackArrival(int device, Action action, boolean hasPermit) {
+        ModelDefinition.Switch definition = model.getSwitch(device);
+        trackDeparture(device, !hasPermit);
+        AddressEvidence evidence = supervision.evidence.findValue(definition.station());
+        if (evidence != null && !evidence.suspicions().isEmpty()) {
+            supervision.replaceEvidence(
+                    evidence.withoutSuspicions(suspicion -> suspicion.device().equals(definition.id())
+                            && suspicion.action() == action
+                            && transaction.getLogTimeMs() <= suspicion.deadlineMs()),
+                    tables,
+                    transaction);
+        }
+        for (AwaitedCommand command : getCommands(definition.station())) {
+            if (command.device().equals(definition.id())
+                    && command.action() == action
+                    && settledDevices.add(command.device())
+                    && command.relayed()) {
+                return Movement.Cause.RELAYED_COMMAND;
+            }
+        }
+        return hasPermit ? Movement.Cause.PERMIT : Movement.Cause.UNCOMMANDED;
+    }
+
+    /** Runs after all changes of the entry, so that their order within one poll does not matter. */
+    void checkMovements() {
+        for (int device : unexplainedDevices) {
+            getCommands(model.getSwitch(device).station()).stream()
+                    .filter(this::isUnmoved)
+                    .forEach(command -> suspectPoints(command, device));
+        }
+        for (String device : settledDevices) {
+            String station =
+                    model.getSwitch(model.getPoints().requireIndex(device)).station();
+            if (getCommands(station).stream()
+                            .anyMatch(command -> command.device().equals(device) && command.canVerify())
+                    && !supervision
+                            .getCommissioning(station, tables)
+                            .getVerification(device)
+                            .verified()) {
+                supervision.applyVerifications(
+                        station, List.of(new PointVerification(device, true, false, List.of())), tables, transaction);
+            }
+            replaceCommand(station, device, null);
+        }
+    }
+
+    private boolean isUnmoved(AwaitedCommand command) {
+        int device = model.getPoints().requireIndex(command.device());
+        Movement last = supervision.findLastMovement(device);
+        return tables.stations().getReported(device) != Reading.INTERMEDIATE
+                && (last == null || last.networkVersion() < transaction.getVersion())
+                && supervision.findKnownValue(device, tables)
+                        == (command.action() == Action.OPEN ? Reading.CLOSED : Reading.OPEN);
+    }
+
+    private boolean isSuspected(AwaitedCommand command) {
+        return supervision
+                .getEvidence(command.station())
+                .suspicions()
+                .contains(createSuspicion(command.device(), command));
+    }
+
+    private void suspectPoints(AwaitedCommand command, int movedDevice) {
+        List<String> points = List.of(command.device(), model.getPoints().getId(movedDevice));
+        AddressEvidence evidence = supervision.getEvidence(command.station());
+        for (String point : points) {
+            Suspicion suspicion = createSuspicion(point, command);
+            // One suspicion that can no longer be withdrawn is enough, which bounds the list.
+            if (evidence.suspicions().stream()
+                    .noneMatch(other -> other.equals(suspicion)
+                            || (other.point().equals(point) && other.deadlineMs() < transaction.getLogTimeMs()))) {
+                evidence = evidence.withSuspicion(suspicion);
+            }
+        }
+        supervision.replaceEvidence(evidence, tables, transaction);
+        transaction.raiseAlarm(
+                AlarmCode.WRONG_DEVICE_MOVED,
+                command.station(),
+                points,
+                List.of(),
+                "The %s was commanded and has not moved, but another switch moved without a command. Check the addresses of these points, and verify them again."
+                        .formatted(model.describePoint(model.getPoints().requireIndex(command.device()))));
+    }
+
+    private static Suspicion createSuspicion(String point, AwaitedCommand command) {
+        return new Suspicion(point, command.device(), command.action(), command.deadlineMs());
+    }
+
+    private long computeDeadlineMs(boolean synchronize) {
+        return transaction.getLogTimeMs() + (synchronize ? SYNCHRONIZED_MOVEMENT_TIMEOUT_MS : MOVEMENT_TIMEOUT_MS);
+    }
+
+    private List<AwaitedCommand> getCommands(String station) {
+        return supervision.getAwaitedCommands(station, transaction.getLogTimeMs());
+    }
+
+    /** Prevents every command at {@code station} from verifying its switch, except one for {@code device}. */
+    private void preventVerification(String station, String device) {
+        supervision.commands.setValue(
+                station,
+                getCommands(station).stream()
+                        .map(command -> command.device().equals(device) ? command : command.withoutVerification())
+                        .toList());
+    }
+
+    private void replaceCommand(String station, String device, @Nullable AwaitedCommand command) {
+        if (command != null || supervision.commands.findValue(station) != null) {
+            List<AwaitedCommand> commands = Stream.concat(
+                            getCommands(station).stream()
+                                    .filter(other -> !other.device().equals(device)),
+                            Stream.ofNullable(command))
+                    .toList();
+            supervision.commands.setValue(station, commands.isEmpty() ? null : commands);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.interlock.core.state.supervision;
+
+import io.interlock.core.api.PointVerification;
+import io.interlock.core.api.StationCommissioning;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.telemetry.StationSetup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A view of one station's {@link AddressEvidence} under the setups of the gateways that could deliver a command. */
+public final class Commissioning {
+    private final AddressEvidence evidence;
+    private final List<StationSetup> setups = new ArrayList<>();
+
+    /** Only {@code linkedGateways} count, so that a retired gateway does not. Without any, all gateways count. */
+    Commissioning(AddressEvidence evidence, List<String> linkedGateways) {
+        this.evidence = evidence;
+        evidence.setups().forEach((gateway, setup) -> {
+            if (linkedGateways.isEmpty() || linkedGateways.contains(gateway)) {
+                setups.add(setup);
+            }
+        });
+    }
+
+    public boolean isIec104() {
+        return !setups.isEmpty();
+    }
+
+    public boolean isShadow() {
+        return setups.stream().anyMatch(StationSetup::shadow);
+    }
+
+    public boolean requiresVerified() {
+        return setups.stream().anyMatch(StationSetup::requireVerified);
+    }
+
+    /** Returns null if {@code point} has no row, or if the gateways disagree about it. */
+    public @Nullable Long findRowHash(String point) {
+        Long hash = setups.isEmpty() ? null : setups.getFirst().rowHashes().get(point);
+        return setups.stream()
+                        .allMatch(setup -> Objects.equals(setup.rowHashes().get(point), hash))
+                ? hash
+                : null;
+    }
+
+    public PointVerification getVerification(String point) {
+        AddressEvidence.Attestation attestation = evidence.attestations().get(point);
+        boolean isSuspected = isIec104() && evidence.isSuspected(point);
+        if (attestation == null
+                || !Objects.equals(findRowHash(point), attestation.rowHash())
+                || (isSuspected && attestation.verified())) {
+            return new PointVerification(point, false, isSuspected, List.of());
+        }
+        return new PointVerification(point, attestation.verified(), isSuspected, attestation.signedBy());
+    }
+
+    public StationCommissioning getProgress(GridModel model) {
+        return summarizePoints(model.getStationPoints(model.getStations().requireIndex(evidence.station()))
+                .intStream()
+                .mapToObj(point -> getVerification(model.getPoints().getId(point)))
+                .toList());
+    }
+
+    public StationCommissioning summarizePoints(List<PointVerification> points) {
+        return new StationCommissioning(
+                evidence.station(),
+                requiresVerified(),
+                isShadow(),
+                setups.stream().anyMatch(setup -> setup.proxyUser() != null),
+                points.size(),
+                points.stream().filter(PointVerification::verified).count(),
+                points.stream()
+                        .filter(point -> !point.verified() && !point.signedBy().isEmpty())
+                        .count(),
+                points.stream().filter(PointVerification::suspected).count(),
+                points.stream().filter(point -> findRowHash(point.id()) == null).count(),
+                points);
+    }
+}

@@ -1,0 +1,184 @@
+package io.interlock.core.state.supervision;
+
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Event;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.state.table.NetworkTables;
+import io.interlock.core.state.table.ReportedChange;
+import io.interlock.core.state.table.TrackedPermit;
+import io.interlock.core.state.table.Transaction;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Derives movements, last known values and their alarms from the reported changes of one entry, in O(1) for each. */
+final class MovementTracker {
+    private static final long REPEATED_TRIP_INTERVAL_MS = 300_000;
+    /** The archive never expires, so a chattering contact must not fill it. The telemetry history has every change. */
+    private static final RateLimit DEVICE_LIMIT = new RateLimit(10_000, 30);
+
+    private static final long GRID_LIMIT_INTERVAL_MS = 2;
+    private static final long MIN_GRID_BURST_COUNT = 1_000;
+
+    private final Supervision supervision;
+    private final NetworkTables tables;
+    private final GridModel model;
+    private final Transaction transaction;
+    private final AddressMonitor addresses;
+    private final RateLimit gridLimit;
+    /** By device. These have already left the permit table. */
+    private final Map<String, Permit> completedPermits = new HashMap<>();
+
+    MovementTracker(Supervision supervision, NetworkTables tables, Transaction transaction) {
+        this.supervision = supervision;
+        this.tables = tables;
+        this.transaction = transaction;
+        model = tables.grid().getModel();
+        addresses = new AddressMonitor(supervision, tables, transaction);
+        gridLimit = new RateLimit(GRID_LIMIT_INTERVAL_MS, Math.max(MIN_GRID_BURST_COUNT, model.getSwitchCount()));
+    }
+
+    void trackTransaction() {
+        for (Event event : List.copyOf(transaction.getEvents())) {
+            if (event.resource() instanceof Permit permit) {
+                trackPermit(permit);
+            } else if (event.resource() instanceof StationLink link) {
+                supervision.samplePilotLink(link.station(), tables, transaction);
+            }
+        }
+        transaction.getReportedChanges().forEach(this::trackChange);
+        addresses.checkMovements();
+    }
+
+    private void trackPermit(Permit permit) {
+        addresses.trackPermit(permit);
+        if (permit.state() == PermitState.COMPLETED) {
+            completedPermits.put(permit.device(), permit);
+        } else if (permit.state() == PermitState.FAILED) {
+            raiseCommandAlarm(AlarmCode.COMMAND_FAILED, permit, "failed");
+        } else if (permit.state() == PermitState.IN_DOUBT
+                && permit.attestations().isEmpty()) {
+            raiseCommandAlarm(AlarmCode.COMMAND_IN_DOUBT, permit, "is in doubt");
+        }
+    }
+
+    private void raiseCommandAlarm(AlarmCode code, Permit permit, String result) {
+        String message = "The command of %s to %s %s (permit %s) %s. %s"
+                .formatted(
+                        permit.holder(),
+                        permit.action() == Action.OPEN ? "open" : "close",
+                        model.describePoint(model.getPoints().requireIndex(permit.device())),
+                        permit.id(),
+                        result,
+                        permit.detail());
+        transaction.raiseAlarm(code, permit.station(), List.of(permit.device()), List.of(), message);
+    }
+
+    private void trackChange(ReportedChange change) {
+        int point = change.point();
+        PointHistory history = supervision.points.getHistory(point);
+        Reading known = change.previous().isUnknown() ? history.lastKnown() : change.previous();
+        if (known == null) {
+            return;
+        }
+        if (change.current().isUnknown()) {
+            if (!change.previous().isUnknown()) {
+                Long logTimeMs =
+                        change.watermark() == null ? null : change.watermark().logTimeMs();
+                supervision.points.setHistory(point, history.withLastKnown(known, logTimeMs));
+            }
+            if (model.isSwitch(point)) {
+                addresses.trackDeparture(
+                        point,
+                        change.current() == Reading.INTERMEDIATE
+                                && findPermit(point, known == Reading.OPEN ? Action.CLOSE : Action.OPEN) == null);
+            }
+        } else if (change.current() != known && model.isSwitch(point)) {
+            trackMovement(point, change.current() == Reading.OPEN ? Action.OPEN : Action.CLOSE, history);
+        } else if (history.lastKnown() != null) {
+            supervision.points.setHistory(point, history.withLastKnown(null, null));
+        }
+    }
+
+    private void trackMovement(int device, Action action, PointHistory history) {
+        long logTimeMs = transaction.getLogTimeMs();
+        Permit permit = findPermit(device, action);
+        Movement.Cause cause = addresses.trackArrival(device, action, permit != null);
+        Movement movement = new Movement(
+                history.point(),
+                model.getSwitch(device).station(),
+                action,
+                cause,
+                permit == null ? null : permit.holder(),
+                permit == null ? null : permit.id(),
+                transaction.getVersion(),
+                transaction.getWallTimeMs(),
+                logTimeMs,
+                history.omittedCount());
+        boolean isTrip = isPossibleTrip(model.getSwitchKind(device), action, cause);
+        if (isTrip) {
+            raiseTripAlarm(AlarmCode.TRIP, movement, "opened without a command");
+            if (logTimeMs < history.repeatedTripUntilMs()) {
+                raiseTripAlarm(
+                        AlarmCode.REPEATED_TRIP,
+                        movement,
+                        "tripped again after reclosing, so the fault may be permanent");
+            }
+        }
+        boolean isWithinLimits = DEVICE_LIMIT.hasToken(history.rateLimitMs(), logTimeMs)
+                && gridLimit.hasToken(supervision.movementRateLimitMs, logTimeMs);
+        if (isWithinLimits) {
+            supervision.movementRateLimitMs = gridLimit.takeToken(supervision.movementRateLimitMs, logTimeMs);
+        }
+        if (isWithinLimits || permit != null) {
+            transaction.emitEvent(movement);
+        }
+        supervision.points.setHistory(
+                device,
+                new PointHistory(
+                        history.point(),
+                        null,
+                        null,
+                        movement,
+                        isTrip ? logTimeMs + REPEATED_TRIP_INTERVAL_MS : history.repeatedTripUntilMs(),
+                        isWithinLimits
+                                ? DEVICE_LIMIT.takeToken(history.rateLimitMs(), logTimeMs)
+                                : history.rateLimitMs(),
+                        (isWithinLimits || permit != null) ? 0 : history.omittedCount() + 1));
+        supervision.pilot.countMovement(movement.station());
+    }
+
+    static boolean isPossibleTrip(SwitchKind kind, Action action, Movement.Cause cause) {
+        return kind == SwitchKind.BREAKER && action == Action.OPEN && cause == Movement.Cause.UNCOMMANDED;
+    }
+
+    private void raiseTripAlarm(AlarmCode code, Movement trip, String predicate) {
+        Alarm active = supervision.getAlarms().findAlarm(code, trip.station());
+        if (active == null || !active.points().contains(trip.device())) {
+            transaction.raiseAlarm(
+                    code, trip.station(), List.of(trip.device()), List.of(), "These breakers " + predicate + ".");
+        }
+    }
+
+    private @Nullable Permit findPermit(int device, Action action) {
+        Permit completed = completedPermits.get(model.getPoints().getId(device));
+        if (completed != null && completed.action() == action) {
+            return completed;
+        }
+        for (TrackedPermit tracked : tables.permits().getPermitsInField(device)) {
+            if (tracked.getPermit().action() == action) {
+                return tracked.getPermit();
+            }
+        }
+        return null;
+    }
+}

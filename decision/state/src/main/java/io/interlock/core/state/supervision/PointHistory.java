@@ -1,0 +1,27 @@
+package io.interlock.core.state.supervision;
+
+import io.interlock.core.api.Movement;
+import io.interlock.core.kernel.network.Reading;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is remembered of a point that has moved, or whose station has reported it as unknown.
+ *
+ * @param lastKnown the value before the unknown one that is reported now, or null
+ * @param lastKnownLogTimeMs a log time at which {@code lastKnown} was still true
+ * @param repeatedTripUntilMs the log time before which another trip counts as repeated
+ * @param rateLimitMs the state of the switch's {@link RateLimit}
+ * @param omittedCount the movements since the last archived one
+ */
+public record PointHistory(
+        String point,
+        @Nullable Reading lastKnown,
+        @Nullable Long lastKnownLogTimeMs,
+        @Nullable Movement lastMovement,
+        long repeatedTripUntilMs,
+        long rateLimitMs,
+        long omittedCount) {
+    PointHistory withLastKnown(@Nullable Reading value, @Nullable Long logTimeMs) {
+        return new PointHistory(point, value, logTimeMs, lastMovement, repeatedTripUntilMs, rateLimitMs, omittedCount);
+    }
+}

@@ -1,0 +1,80 @@
+package io.interlock.core.state.supervision;
+
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.table.NetworkTables;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link PointHistory} of each point. Copies share its pages until they change, so a copy costs microseconds. */
+final class PointHistoryTable {
+    private static final int PAGE_SIZE = 256;
+    private static final @Nullable PointHistory[] EMPTY_PAGE = new PointHistory[PAGE_SIZE];
+
+    private final GridModel model;
+    private final List<@Nullable PointHistory[]> pages;
+    private final BitSet ownedPages = new BitSet();
+
+    /** Every point of {@code histories} must be in {@code model}. */
+    static PointHistoryTable loadTable(GridModel model, List<PointHistory> histories) {
+        PointHistoryTable table = new PointHistoryTable(model, new ArrayList<>());
+        while (table.pages.size() * PAGE_SIZE < model.getPoints().size()) {
+            table.pages.add(EMPTY_PAGE);
+        }
+        histories.forEach(history -> table.setHistory(model.getPoints().requireIndex(history.point()), history));
+        return table;
+    }
+
+    private PointHistoryTable(GridModel model, List<@Nullable PointHistory[]> pages) {
+        this.model = model;
+        this.pages = pages;
+    }
+
+    PointHistoryTable copy() {
+        ownedPages.clear();
+        return new PointHistoryTable(model, new ArrayList<>(pages));
+    }
+
+    /** Returns this table for the model of {@code next}, without the points that the update removed or changed. */
+    PointHistoryTable migrateTable(NetworkTables next) {
+        GridModel nextModel = next.grid().getModel();
+        return loadTable(
+                nextModel,
+                getHistories().stream()
+                        .filter(history -> {
+                            int point = nextModel.getPoints().findIndex(history.point());
+                            return point != IdIndex.ABSENT
+                                    && next.stations().getReported(point) != Reading.NEVER_REPORTED;
+                        })
+                        .toList());
+    }
+
+    List<PointHistory> getHistories() {
+        List<PointHistory> histories = new ArrayList<>();
+        for (@Nullable PointHistory[] page : pages) {
+            for (PointHistory history : page) {
+                if (history != null && (history.lastKnown() != null || history.lastMovement() != null)) {
+                    histories.add(history);
+                }
+            }
+        }
+        return histories;
+    }
+
+    PointHistory getHistory(int point) {
+        PointHistory history = pages.get(point / PAGE_SIZE)[point % PAGE_SIZE];
+        return history != null ? history : new PointHistory(model.getPoints().getId(point), null, null, null, 0, 0, 0);
+    }
+
+    void setHistory(int point, PointHistory history) {
+        int page = point / PAGE_SIZE;
+        if (!ownedPages.get(page)) {
+            ownedPages.set(page);
+            pages.set(page, pages.get(page).clone());
+        }
+        pages.get(page)[point % PAGE_SIZE] = history;
+    }
+}

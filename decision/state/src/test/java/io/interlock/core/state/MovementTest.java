@@ -1,0 +1,187 @@
+package io.interlock.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.LastKnownValue;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.PointStatus;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.telemetry.CommandStatus;
+import io.interlock.core.telemetry.PointValue;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * <pre>
+ * G -- bus --Q0-- bay --Q9-- feeder (load D, sensor V, earthing switch Q8)
+ * </pre>
+ */
+class MovementTest {
+    static final ModelDefinition MODEL = new TestNetworkBuilder()
+            .addSource("G", "bus")
+            .addBreaker("Q0", "bus", "bay", Position.CLOSED)
+            .addDisconnector("Q9", "bay", "feeder", Position.CLOSED)
+            .addBreaker("spare", "bus", "stub", Position.CLOSED)
+            .addEarthingSwitch("Q8", "feeder", Position.OPEN)
+            .addLoad("D", "feeder")
+            .addSensor("V", "feeder")
+            .buildDefinition();
+    static final String STATION = MODEL.stations().getFirst().id();
+
+    private final TestInterlock interlock = new TestInterlock(MODEL);
+    private GridScanner scanner = new GridScanner();
+
+    @AfterEach
+    void compareReplicas() {
+        interlock.reloadFollower();
+    }
+
+    @Test
+    void attributesAMovementToItsPermitWithoutAnAlarm() {
+        Decision decision = interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.executeInField(decision);
+
+        assertThat(getStatus("spare").lastMovement())
+                .extracting(Movement::cause, Movement::user, Movement::permitId)
+                .containsExactly(Movement.Cause.PERMIT, "alice", decision.permitId());
+        assertThat(listAlarmCodes()).isEmpty();
+    }
+
+    @Test
+    void raisesTripsAcrossUnknownReadingsAndDetectsARepetition() {
+        InterlockState earlierCopy = interlock.getState().copy();
+        interlock.changePoint("Q0", PointValue.BAD_QUALITY, PointValue.CLOSED, PointValue.INTERMEDIATE);
+        assertThat(listAlarmCodes()).isEmpty();
+        interlock.reloadFollower();
+        interlock.changePoint("Q0", PointValue.OPEN, PointValue.CLOSED);
+        assertThat(listAlarmCodes()).containsExactly(AlarmCode.TRIP);
+
+        interlock.changePoint("Q0", PointValue.OPEN);
+        assertThat(listAlarmCodes()).containsExactly(AlarmCode.REPEATED_TRIP, AlarmCode.TRIP);
+        assertThat(earlierCopy.getPointStatus("Q0").lastMovement()).isNull();
+        assertThat(earlierCopy.getAlarms()).isEmpty();
+    }
+
+    @Test
+    void findsAMovementThatOnlyASnapshotShows() {
+        interlock.createChangeReport("Q0", PointValue.OPEN);
+        interlock.restartStation(STATION);
+
+        assertThat(getStatus("Q0").lastMovement().cause()).isEqualTo(Movement.Cause.UNCOMMANDED);
+    }
+
+    @Test
+    void countsTheMovementsOfAChatteringContactBeyondItsRateLimit() {
+        for (int cycle = 0; cycle < 50; cycle++) {
+            interlock.changePoint("Q9", PointValue.OPEN, PointValue.CLOSED);
+        }
+        interlock.advanceTime(20_000);
+
+        interlock.changePoint("Q9", PointValue.OPEN);
+        assertThat(getStatus("Q9").lastMovement().omittedCount()).isEqualTo(70);
+        interlock.changePoint("Q9", PointValue.CLOSED);
+        assertThat(getStatus("Q9").lastMovement().omittedCount()).isZero();
+    }
+
+    @Test
+    void agesLastKnownValuesFromTheirLastProof() {
+        assertThat(getStatus("Q9").lastKnown()).isNull();
+        interlock.changePoint("Q9", PointValue.BAD_QUALITY, PointValue.FAULTY);
+        interlock.advanceTime(4_000);
+        interlock.advanceSilently(3_000);
+
+        assertThat(getStatus("Q9").lastKnown()).isEqualTo(new LastKnownValue(Reading.CLOSED, 7_000L));
+        assertThat(getStatus("Q8").lastKnown()).isEqualTo(new LastKnownValue(Reading.OPEN, 3_000L));
+    }
+
+    @Test
+    void raisesAlarmsForACommandInDoubtAndItsFailure() {
+        Decision decision = interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.advanceTime(10_000);
+        assertThat(listAlarmCodes()).containsExactly(AlarmCode.COMMAND_IN_DOUBT);
+
+        interlock.reportStatus(STATION, decision.permitId(), CommandStatus.NOT_EXECUTED);
+        assertThat(getAlarm(AlarmCode.COMMAND_FAILED).points()).containsExactly("spare");
+    }
+
+    @Test
+    void reportsLoadsLostDuringAFailoverButNotBehindASilentStation() {
+        scanGrid();
+        interlock.advanceSilently(3_000);
+        scanGrid();
+        assertThat(listAlarmCodes()).isEmpty();
+
+        interlock.changePoint("Q0", PointValue.OPEN);
+        interlock.reloadFollower();
+        interlock.startTerm(0);
+        scanner = new GridScanner();
+        scanGrid();
+        assertThat(getAlarm(AlarmCode.LOADS_LOST).elements()).containsExactly("D");
+    }
+
+    @Test
+    void reportsHeldAndEarthedSectionsThatBecomeLive() {
+        Tag hold = (Tag)
+                interlock.submitRequest("alice", new Request.AddTag(null, TagKind.HOLD, null, "feeder", null, "crew"));
+        scanGrid();
+        interlock.changePoint("Q9", PointValue.OPEN);
+        interlock.changePoint("Q8", PointValue.CLOSED);
+        scanGrid();
+        assertThat(listAlarmCodes()).containsExactly(AlarmCode.LOADS_LOST);
+
+        interlock.changePoint("V", PointValue.LIVE);
+        scanGrid();
+        assertThat(getAlarm(AlarmCode.HELD_SECTION_LIVE).elements()).containsExactly(hold.id());
+        assertThat(getAlarm(AlarmCode.EARTHED_SECTION_LIVE).points()).containsExactly("Q8");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CLOSED, DEAD, LIVE", "OPEN, LIVE, DEAD"})
+    void warnsOfAVoltageThatContradictsTheTopologyForFiveSeconds(
+            PointValue position, PointValue wrong, PointValue right) {
+        interlock.changePoint("Q9", position);
+        interlock.changePoint("V", wrong);
+        scanGrid();
+        interlock.advanceTime(4_000);
+        scanGrid();
+        assertThat(listAlarmCodes()).isEmpty();
+
+        interlock.advanceTime(1_000);
+        scanGrid();
+        assertThat(getAlarm(AlarmCode.VOLTAGE_CONTRADICTS_TOPOLOGY).points()).containsExactly("V");
+        interlock.changePoint("V", right);
+        scanGrid();
+        assertThat(listAlarmCodes()).isEmpty();
+    }
+
+    private void scanGrid() {
+        Optional.ofNullable(scanner.scanGrid(interlock.getState().copy()))
+                .ifPresent(interlock.getDecider()::decideReport);
+    }
+
+    private PointStatus getStatus(String point) {
+        return interlock.getState().getPointStatus(point);
+    }
+
+    private Alarm getAlarm(AlarmCode code) {
+        return interlock.getState().findAlarm(code, STATION);
+    }
+
+    private List<AlarmCode> listAlarmCodes() {
+        return interlock.getState().getAlarms().stream().map(Alarm::code).toList();
+    }
+}

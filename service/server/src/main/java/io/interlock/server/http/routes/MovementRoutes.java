@@ -1,0 +1,85 @@
+package io.interlock.server.http.routes;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static java.util.Objects.requireNonNullElse;
+
+import io.interlock.archive.DecisionQuery;
+import io.interlock.archive.SwitchEventQuery;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.MovementPage;
+import io.interlock.core.api.ObservationPage;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.PilotReport;
+import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.codec.PilotCsv;
+import io.interlock.protocol.http.ApiHeaders;
+import io.interlock.replica.QueryClass;
+import io.interlock.server.http.routing.Content;
+import io.interlock.server.http.routing.Exchange;
+import io.interlock.server.http.routing.Route;
+import io.vertx.core.buffer.Buffer;
+import java.util.List;
+
+/** The position history, and the results of shadow mode. */
+final class MovementRoutes {
+    private static final int DEFAULT_LIMIT = 100;
+
+    private MovementRoutes() {}
+
+    static List<Route> createRoutes(RouteContext context) {
+        return List.of(
+                addScope(Route.define(GET, "/v1/movements", "Search the movements of switches, newest first"))
+                        .addQueryParameter("cause", "PERMIT, RELAYED_COMMAND or UNCOMMANDED.")
+                        .replyWith(MovementPage.class, exchange -> {
+                            SwitchEventQuery query = parseQuery(exchange);
+                            Movement.Cause cause = exchange.parseEnumParameter("cause", Movement.Cause.class);
+                            return context.readArchive(exchange, archive -> archive.searchMovements(query, cause));
+                        }),
+                addScope(Route.define(
+                                GET,
+                                "/v1/observations",
+                                "Search the verdicts on movements in shadow mode, newest first"))
+                        .addQueryParameter("outcome", "PERMITTED or REFUSED.")
+                        .replyWith(ObservationPage.class, exchange -> {
+                            SwitchEventQuery query = parseQuery(exchange);
+                            Outcome outcome = exchange.parseEnumParameter("outcome", Outcome.class);
+                            return context.readArchive(exchange, archive -> archive.searchObservations(query, outcome));
+                        }),
+                Route.define(
+                                GET,
+                                "/v1/pilot-report",
+                                "Count the observations by station and rule, with each link's freshness")
+                        .replyWith(
+                                PilotReport.class,
+                                exchange -> context.readState(exchange, InterlockState::createPilotReport)),
+                Route.define(GET, "/v1/pilot-export", "Export the pilot report as CSV")
+                        .replyWithMedia(
+                                List.of(ApiHeaders.CSV),
+                                exchange -> context.service()
+                                        .queryStateCopy(
+                                                exchange.getUser().name(),
+                                                QueryClass.INTERACTIVE,
+                                                state -> new Content(
+                                                        ApiHeaders.CSV,
+                                                        Buffer.buffer(
+                                                                PilotCsv.formatReport(state.createPilotReport()))))));
+    }
+
+    private static Route.Builder addScope(Route.Builder route) {
+        return route.addQueryParameter("station", "A station id.")
+                .addQueryParameter("device", "A switch id.")
+                .addQueryParameter(
+                        "limit",
+                        "The page size: 1 to %d, default %d.".formatted(DecisionQuery.MAX_LIMIT, DEFAULT_LIMIT))
+                .addQueryParameter("cursor", "The nextCursor of the previous page.");
+    }
+
+    private static SwitchEventQuery parseQuery(Exchange exchange) {
+        Integer limit = exchange.parseParameter("limit", "an integer", Integer::valueOf);
+        return new SwitchEventQuery(
+                exchange.findParameter("station"),
+                exchange.findParameter("device"),
+                requireNonNullElse(limit, DEFAULT_LIMIT),
+                exchange.findParameter("cursor"));
+    }
+}
