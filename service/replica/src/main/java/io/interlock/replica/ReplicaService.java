@@ -11,6 +11,7 @@ import io.interlock.core.state.InterlockState;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of one replica. Every method is thread-safe and returns without blocking.
@@ -69,8 +70,8 @@ public interface ReplicaService {
     /** Removes a member other than the leader. The caller checks authorization. */
     CompletableFuture<Void> removeMember(String replicaId);
 
-    /** Has the leader, whichever replica that is, transfer its leadership. The caller checks authorization. */
-    CompletableFuture<Void> transferLeadership();
+    /** Moves the leadership to {@code targetId}, or to any ready voter if it is null. The caller checks authorization. */
+    CompletableFuture<Void> transferLeadership(@Nullable String targetId);
 
     /** Captures the state and the archive, with every entry committed before the call. */
     CompletableFuture<Backup> createBackup();

@@ -265,7 +265,7 @@ class ReplicaServiceTest {
         group.awaitResult(follower.getService().addMember("r4", SimulatedReplica.formatPeerAddress("r4")));
         group.waitUntil("a ready replacement", replacement::isReady);
         assertRejected(follower.getService().removeMember(leader.getId()), Rejection.Kind.INVALID);
-        group.awaitResult(follower.getService().transferLeadership());
+        group.awaitResult(follower.getService().transferLeadership(null));
         group.waitUntil(
                 "another leader",
                 () -> group.areAllReady()
@@ -316,5 +316,32 @@ class ReplicaServiceTest {
                 .isInstanceOfSatisfying(
                         ServiceException.class,
                         error -> assertThat(error.getKind()).isEqualTo(expectedKind));
+    }
+
+    @Test
+    void transfersLeadershipToTheTargetThroughAnyReplica() {
+        for (SimulatedReplica entry : group.getReplicas()) {
+            for (SimulatedReplica target : group.getReplicas()) {
+                group.awaitResult(entry.getService().transferLeadership(target.getId()));
+
+                assertThat(entry.getService().getStatus().leaderId()).isEqualTo(target.getId());
+                world.runFor(MILLISECONDS.toNanos(50));
+            }
+        }
+        assertRejected(follower.getService().transferLeadership("r9"), Rejection.Kind.INVALID);
+    }
+
+    @Test
+    void confirmsARepeatedRemovalButRejectsAnUnknownReplica() {
+        group.awaitResult(leader.getService().addMember("r4", SimulatedReplica.formatPeerAddress("r4")));
+        world.runFor(MILLISECONDS.toNanos(50));
+
+        for (String replicaId : List.of("r4", "r4", follower.getId(), follower.getId())) {
+            group.awaitResult(leader.getService().removeMember(replicaId));
+        }
+
+        world.runFor(MILLISECONDS.toNanos(10));
+        assertThat(leader.getService().getStatus().members()).hasSize(2);
+        assertRejected(leader.getService().removeMember("r9"), Rejection.Kind.INVALID);
     }
 }

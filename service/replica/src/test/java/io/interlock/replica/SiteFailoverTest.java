@@ -32,25 +32,42 @@ class SiteFailoverTest {
     private static final int REQUEST_COUNT = 200;
     private static final int REQUESTS_BEFORE_FAULT = 60;
 
-    /** Each link fails up to {@code maxLinkDelayMs} late, which leaves the survivors with different logs; such links also have jitter. */
-    @ParameterizedTest
-    @CsvSource({"false, 0, 190", "true, 0, 190", "false, 40, 250"})
-    void answersEachRequestInTimeAfterACutOff(boolean isWholeSiteCutOff, int maxLinkDelayMs, int limitMs) {
-        long[] slowestAnswersMs = LongStream.rangeClosed(1, SEED_COUNT)
-                .map(seed -> measureSlowestAnswerMs(seed, isWholeSiteCutOff, maxLinkDelayMs))
-                .sorted()
-                .toArray();
-
-        System.out.printf(
-                "Slowest answer: median %d, p90 %d, maximum %d ms%n",
-                slowestAnswersMs[SEED_COUNT / 2],
-                slowestAnswersMs[SEED_COUNT * 9 / 10],
-                slowestAnswersMs[SEED_COUNT - 1]);
-        // 190 ms are the leader timeout and seven round trips. A client at another site adds one more.
-        assertThat(slowestAnswersMs[SEED_COUNT - 1]).isLessThanOrEqualTo(limitMs);
+    enum Fault {
+        LEADER_CUT_OFF,
+        LEADER_RECEIVES_NOTHING,
+        SITE_CUT_OFF
     }
 
-    private static long measureSlowestAnswerMs(long seed, boolean isWholeSiteCutOff, int maxLinkDelayMs) {
+    private record Trial(long slowestAnswerMs, long electionCount) {}
+
+    /** Each link fails up to {@code maxLinkDelayMs} late, which leaves the survivors with different logs; such links also have jitter. */
+    @ParameterizedTest
+    @CsvSource({
+        "LEADER_CUT_OFF, 0, 0, 190",
+        "SITE_CUT_OFF, 0, 0, 190",
+        "LEADER_CUT_OFF, 40, 0, 250",
+        "LEADER_RECEIVES_NOTHING, 0, 0, 190",
+        "SITE_CUT_OFF, 0, 0.02, 250"
+    })
+    void answersEachRequestInTimeAfterACutOff(Fault fault, int maxLinkDelayMs, double lossRate, int limitMs) {
+        List<Trial> trials = LongStream.rangeClosed(1, SEED_COUNT)
+                .mapToObj(seed -> runTrial(seed, fault, maxLinkDelayMs, lossRate))
+                .toList();
+        long[] slowestAnswersMs =
+                trials.stream().mapToLong(Trial::slowestAnswerMs).sorted().toArray();
+        System.out.printf(
+                "Slowest answer: median %d, p90 %d, maximum %d ms; %d trials over 250 ms, %d with extra elections%n",
+                slowestAnswersMs[SEED_COUNT / 2],
+                slowestAnswersMs[SEED_COUNT * 9 / 10],
+                slowestAnswersMs[SEED_COUNT - 1],
+                trials.stream().filter(trial -> trial.slowestAnswerMs() > 250).count(),
+                trials.stream().filter(trial -> trial.electionCount() > 1).count());
+        // 190 ms are the leader timeout and seven round trips. A client at another site adds one more.
+        assertThat(slowestAnswersMs[SEED_COUNT - 1]).isLessThanOrEqualTo(limitMs);
+        assertThat(trials).extracting(Trial::electionCount).containsOnly(1L);
+    }
+
+    private static Trial runTrial(long seed, Fault fault, int maxLinkDelayMs, double lossRate) {
         SimulatedWorld world = new SimulatedWorld(seed);
         if (maxLinkDelayMs > 0) {
             world.setLatency(50_000, 3_000_000);
@@ -58,11 +75,12 @@ class SiteFailoverTest {
         RandomGenerator random = world.createRandom();
         SimulatedReplicaGroup group = new SimulatedReplicaGroup(world, 5, MODEL, RuleModes.DEFAULTS);
         BiPredicate<String, String> isSameSite = assignSites(group, random);
-        world.setRouteDelay((from, to) -> isSameSite.test(from, to) ? 0 : MILLISECONDS.toNanos(10));
+        world.setRouteDelay((from, to) -> isSameSite.test(from, to) ? 0 : drawDelayNs(random, lossRate));
         group.waitUntil("ready replicas", group::areAllReady);
+        long firstTerm = group.getLeader().getService().getStatus().term();
         String leaderId = group.getLeader().getId();
         Map<Boolean, List<SimulatedReplica>> replicasByCutOff = group.getReplicas().stream()
-                .collect(Collectors.partitioningBy(replica -> isWholeSiteCutOff
+                .collect(Collectors.partitioningBy(replica -> fault == Fault.SITE_CUT_OFF
                         ? isSameSite.test(leaderId, replica.getId())
                         : leaderId.equals(replica.getId())));
         List<SimulatedReplica> survivors = replicasByCutOff.get(false);
@@ -73,7 +91,7 @@ class SiteFailoverTest {
                 replicasByCutOff
                         .get(true)
                         .forEach(cutOff -> survivors.forEach(survivor ->
-                                partitionAfter(world, random.nextInt(maxLinkDelayMs + 1), cutOff, survivor)));
+                                partitionAfter(world, fault, random.nextInt(maxLinkDelayMs + 1), cutOff, survivor)));
             }
             long sentNs = world.getTimeNs();
             latenciesNs.add(survivors
@@ -85,12 +103,28 @@ class SiteFailoverTest {
         }
         long slowestNs =
                 latenciesNs.stream().mapToLong(group::awaitResult).max().orElseThrow();
-        return NANOSECONDS.toMillis(slowestNs);
+        return new Trial(
+                NANOSECONDS.toMillis(slowestNs),
+                survivors.getFirst().getService().getStatus().term() - firstTerm);
+    }
+
+    /** TCP repeats a lost segment once the next heartbeat is acknowledged and a quarter of a round trip has passed (RFC 8985). */
+    private static long drawDelayNs(RandomGenerator random, double lossRate) {
+        long delayMs = 10;
+        while (lossRate > 0 && random.nextDouble() < lossRate) {
+            delayMs += 25 + random.nextInt(11);
+        }
+        return MILLISECONDS.toNanos(delayMs);
     }
 
     private static void partitionAfter(
-            SimulatedWorld world, int delayMs, SimulatedReplica first, SimulatedReplica second) {
-        world.schedule(MILLISECONDS.toNanos(delayMs), () -> world.partition(first.getId(), second.getId()));
+            SimulatedWorld world, Fault fault, int delayMs, SimulatedReplica cutOff, SimulatedReplica survivor) {
+        world.schedule(MILLISECONDS.toNanos(delayMs), () -> {
+            world.block(survivor.getId(), cutOff.getId());
+            if (fault != Fault.LEADER_RECEIVES_NOTHING) {
+                world.block(cutOff.getId(), survivor.getId());
+            }
+        });
     }
 
     private static BiPredicate<String, String> assignSites(SimulatedReplicaGroup group, RandomGenerator random) {

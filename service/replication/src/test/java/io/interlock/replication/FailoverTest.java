@@ -25,7 +25,7 @@ class FailoverTest {
         BLOCK_OUTGOING(
                 85, (cluster, leader) -> cluster.replicas.keySet().forEach(id -> cluster.world.block(leader.id, id))),
         BLOCK_INCOMING(
-                185, (cluster, leader) -> cluster.replicas.keySet().forEach(id -> cluster.world.block(id, leader.id)));
+                85, (cluster, leader) -> cluster.replicas.keySet().forEach(id -> cluster.world.block(id, leader.id)));
 
         final int maxGapMs;
 
@@ -264,5 +264,22 @@ class FailoverTest {
 
         cluster.waitUntil(() -> cluster.history.getLeaderCount() == 2);
         cluster.awaitConvergence();
+    }
+
+    @Test
+    void keepsTheLeaderWhenAllFollowersPauseBriefly() {
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            SimulatedCluster cluster = new SimulatedCluster(seed, 3).startAll();
+            List<SimulatedReplica> followers = cluster.listFollowers();
+
+            followers.forEach(follower -> follower.process.pause());
+            cluster.runForMs(50 + 5 * seed);
+            followers.forEach(follower -> follower.process.resume());
+            cluster.runForMs(300);
+
+            assertThat(cluster.history.getLeaderCount())
+                    .as("leaders of seed %d", seed)
+                    .isEqualTo(1);
+        }
     }
 }

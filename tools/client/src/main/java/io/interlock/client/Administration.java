@@ -111,6 +111,16 @@ public final class Administration {
                 ServiceStatus.class);
     }
 
+    /** Makes {@code replicaId} the leader. Succeeds at once if it leads already. */
+    public CompletableFuture<ServiceStatus> transferLeadership(String replicaId) {
+        return caller.sendJson(
+                HttpMethod.POST,
+                "/v1/cluster/leadership-transfer?target=" + encodeSegment(replicaId),
+                Map.of(),
+                RetryPolicy.AFTER_FAILURE,
+                ServiceStatus.class);
+    }
+
     /** Writes a ZIP archive of one replica's state and decision archive to {@code output}. */
     public CompletableFuture<Void> downloadBackup(OutputStream output) {
         return caller.downloadTo("/v1/backup", output);

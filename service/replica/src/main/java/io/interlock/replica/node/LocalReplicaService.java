@@ -32,6 +32,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Admits calls from any thread and hands them to the state loop. */
 final class LocalReplicaService implements ReplicaService {
@@ -134,9 +135,9 @@ final class LocalReplicaService implements ReplicaService {
     }
 
     @Override
-    public CompletableFuture<Void> transferLeadership() {
+    public CompletableFuture<Void> transferLeadership(@Nullable String targetId) {
         return runClusterOperation(
-                new LeaderOperation.TransferLeadership(getStatus().term()));
+                new LeaderOperation.TransferLeadership(getStatus().term(), targetId));
     }
 
     @Override

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
+import io.interlock.core.format.SinceLevel;
+import org.jspecify.annotations.Nullable;
 
 /** Work that only the leader can do. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
@@ -16,12 +18,7 @@ import io.interlock.core.api.Submission;
 public sealed interface LeaderOperation {
     /** Returns whether a second leader may run the operation when the first may have run it already. */
     default boolean isIdempotent() {
-        return switch (this) {
-            case Decide decide -> decide.submission().request().requestId() != null;
-            case AddMember add -> true;
-            case RemoveMember remove -> false;
-            case TransferLeadership transfer -> true;
-        };
+        return !(this instanceof Decide decide) || decide.submission().request().requestId() != null;
     }
 
     /** Excludes a model proposal, which is too large to send twice. */
@@ -40,6 +37,7 @@ public sealed interface LeaderOperation {
     /** Removes a member. */
     record RemoveMember(String replicaId) implements LeaderOperation {}
 
-    /** Ends the leadership of {@code term}. The leader of a later term only confirms. */
-    record TransferLeadership(long term) implements LeaderOperation {}
+    /** Makes {@code targetId} the leader. Without one, it ends the leadership of {@code term}, and a later leader only confirms. */
+    record TransferLeadership(
+            long term, @SinceLevel(2) @Nullable String targetId) implements LeaderOperation {}
 }

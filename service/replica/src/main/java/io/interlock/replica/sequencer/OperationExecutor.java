@@ -50,13 +50,25 @@ public final class OperationExecutor {
                 });
             case LeaderOperation.AddMember add -> reportResult(log.addMember(add.replicaId(), add.address()), callback);
             case LeaderOperation.RemoveMember remove -> reportResult(log.removeMember(remove.replicaId()), callback);
-            case LeaderOperation.TransferLeadership transfer ->
-                reportResult(
-                        transfer.term() == request.term()
-                                ? log.transferLeadership()
-                                : CompletableFuture.completedFuture(null),
-                        callback);
+            case LeaderOperation.TransferLeadership transfer -> transferLeadership(transfer, request.term(), callback);
         }
+    }
+
+    private void transferLeadership(
+            LeaderOperation.TransferLeadership transfer, long term, Consumer<OperationResult> callback) {
+        String targetId = transfer.targetId();
+        if (targetId == null
+                ? transfer.term() != term
+                : targetId.equals(context.settings().replicaId())) {
+            reportResult(CompletableFuture.completedFuture(null), callback);
+            return;
+        }
+        reportResult(context.environment().log().transferLeadershipTo(targetId), result -> {
+            // The router repeats an unanswered call at the next leader, so only the target itself confirms.
+            if (targetId == null || !(result instanceof OperationResult.Committed)) {
+                callback.accept(result);
+            }
+        });
     }
 
     /** Compiles an administrator's proposed model in the background, then calls {@code waiter} with any error. */

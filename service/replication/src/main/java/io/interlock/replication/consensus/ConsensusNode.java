@@ -255,6 +255,10 @@ final class ConsensusNode implements PeerListener {
             elections.onLaterTerm(state.term());
         } else if (peer.getMemberId().equals(raft.getLeader()) && !state.isLeader()) {
             elections.onLeaderLost("it stepped down");
+        } else if (peer.getMemberId().equals(raft.getLeader())) {
+            elections.setLeaderImpaired(!state.hasLeader());
+        } else {
+            updateQuorumContact();
         }
     }
 
@@ -290,17 +294,28 @@ final class ConsensusNode implements PeerListener {
             leadership.onTick(snapshots, application.isInstalling());
         }
         status = statusReporter.createStatus(leadership);
+        updateQuorumContact();
         if (++tickCount % Ticks.HEARTBEAT_INTERVAL == 0) {
-            PeerState state = createPeerState();
-            network.listPeers().forEach(peer -> peer.sendMessage(state));
+            broadcastPeerState();
         }
+    }
+
+    private void updateQuorumContact() {
+        if (leadership != null && leadership.updateQuorumContact()) {
+            broadcastPeerState();
+        }
+    }
+
+    private void broadcastPeerState() {
+        PeerState state = createPeerState();
+        network.listPeers().forEach(peer -> peer.sendMessage(state));
     }
 
     private PeerState createPeerState() {
         return new PeerState(
                 raft.getTerm(),
                 raft.isLeader(),
-                raft.getLeader() != null,
+                leadership == null ? raft.getLeader() != null : leadership.hearsQuorum(),
                 quorums.isSelfSuspect(),
                 status.isReady(),
                 raft.getCommitIndex());

@@ -36,6 +36,7 @@ final class Elections {
     private @Nullable RequestVote campaign;
 
     private @Nullable Candidate supportedCandidate;
+    private boolean isLeaderImpaired;
     private long silentLeaderTicks;
     private long leaderlessTicks;
     private int backoffTicks;
@@ -73,10 +74,8 @@ final class Elections {
         if (raft.isLeader()) {
             onLeaderContact();
         } else if (raft.getLeader() != null) {
-            int timeoutTicks =
-                    isLeaderTimeoutExtended.getAsBoolean() ? Ticks.EXTENDED_LEADER_TIMEOUT : Ticks.LEADER_TIMEOUT;
-            if (++silentLeaderTicks >= timeoutTicks) {
-                onLeaderLost("it is silent");
+            if (++silentLeaderTicks >= getLeaderTimeoutTicks()) {
+                onLeaderLost(isLeaderImpaired ? "it hears no quorum" : "it is silent");
             }
         } else if (durableLog.isHardStateDurable()) {
             leaderlessTicks++;
@@ -85,7 +84,20 @@ final class Elections {
         }
     }
 
+    private int getLeaderTimeoutTicks() {
+        if (isLeaderTimeoutExtended.getAsBoolean()) {
+            return Ticks.EXTENDED_LEADER_TIMEOUT;
+        }
+        return isLeaderImpaired ? Ticks.IMPAIRED_LEADER_TIMEOUT : Ticks.LEADER_TIMEOUT;
+    }
+
+    /** Records whether the leader has reported that it hears no quorum. */
+    void setLeaderImpaired(boolean isImpaired) {
+        isLeaderImpaired = isImpaired;
+    }
+
     void onLeaderContact() {
+        isLeaderImpaired = false;
         campaign = null;
         silentLeaderTicks = 0;
         leaderlessTicks = 0;

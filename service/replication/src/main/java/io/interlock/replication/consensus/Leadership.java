@@ -39,6 +39,7 @@ final class Leadership {
 
     private @Nullable Transfer transfer;
     private boolean isElectionRequested;
+    private boolean hearsQuorum = true;
     private long backlogBytes;
     private long tickCount;
     private int ticksWithoutQuorum;
@@ -55,6 +56,17 @@ final class Leadership {
 
     LogShipper getShipper() {
         return shipper;
+    }
+
+    boolean hearsQuorum() {
+        return hearsQuorum;
+    }
+
+    /** Returns whether {@link #hearsQuorum} has changed. */
+    boolean updateQuorumContact() {
+        boolean heardQuorum = hearsQuorum;
+        hearsQuorum = quorums.isQuorum(peer -> peer.hasHeartbeatWithin(Ticks.LEADER_RECEIVE_TIMEOUT));
+        return hearsQuorum != heardQuorum;
     }
 
     void appendFragments(List<Operation.Data> fragments) {
@@ -83,9 +95,16 @@ final class Leadership {
 
     void startTransfer(@Nullable String successorId, CompletableFuture<Void> result) {
         checkNoTransfer();
+        if (successorId != null) {
+            membershipChanges.checkMember(successorId);
+        }
         Peer target = findSuccessor(successorId);
         if (target == null) {
-            throw new ReplicationException(ReplicationException.Kind.UNAVAILABLE, "no other voter is ready to lead");
+            throw new ReplicationException(
+                    ReplicationException.Kind.UNAVAILABLE,
+                    successorId == null
+                            ? "no other voter is ready to lead"
+                            : "replica " + successorId + " is not a ready voter");
         }
         transfer = new Transfer(target, tickCount + Ticks.TRANSFER_TIMEOUT, result);
         isElectionRequested = false;
@@ -108,13 +127,16 @@ final class Leadership {
         boolean hasQuorum = quorums.isQuorum(peer -> peer.isResponsive()
                 && peer.getState().hasLeader()
                 && peer.getState().term() == term);
-        ticksWithoutQuorum = hasQuorum || tickCount <= Ticks.ELECTION_TIMEOUT ? 0 : ticksWithoutQuorum + 1;
-        if (ticksWithoutQuorum >= Ticks.QUORUM_TIMEOUT - Ticks.ELECTION_TIMEOUT) {
+        ticksWithoutQuorum = hasQuorum ? 0 : ticksWithoutQuorum + 1;
+        if (ticksWithoutQuorum >= Ticks.QUORUM_TIMEOUT) {
             stepDown("no quorum follows it");
         }
     }
 
     void flush() {
+        if (!hearsQuorum) {
+            return; // Entries could not commit, and would keep the followers from electing a leader that receives.
+        }
         shipper.flush();
         long lastIndex = raft.getLog().getLastIndex();
         if (transfer != null

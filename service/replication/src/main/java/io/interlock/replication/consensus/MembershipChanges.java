@@ -50,7 +50,11 @@ final class MembershipChanges {
         }
         Set<String> replicaIds = raft.getLog().getCluster().addresses().keySet();
         if (change.address().isEmpty()) {
-            checkRemoval(change.replicaId(), replicaIds);
+            if (raft.getLog().getCluster().wasRemoved(change.replicaId())) {
+                result.complete(null); // A retry of a removal whose reply was lost.
+                return;
+            }
+            checkRemoval(change.replicaId());
         } else if (replicaIds.size() >= MAX_REPLICAS && !replicaIds.contains(change.replicaId())) {
             throw createInvalidRequest("a cluster is limited to " + MAX_REPLICAS + " replicas");
         }
@@ -132,10 +136,15 @@ final class MembershipChanges {
         return membership;
     }
 
-    private void checkRemoval(String replicaId, Set<String> replicaIds) {
+    void checkMember(String replicaId) {
+        Set<String> replicaIds = raft.getLog().getCluster().addresses().keySet();
         if (!replicaIds.contains(replicaId)) {
             throw createInvalidRequest("replica " + replicaId + " is not one of the members " + replicaIds);
         }
+    }
+
+    private void checkRemoval(String replicaId) {
+        checkMember(replicaId);
         if (replicaId.equals(raft.getSelf().replicaId())) {
             throw createInvalidRequest("replica " + replicaId + " is the leader; transfer leadership first");
         }

@@ -9,7 +9,7 @@ import java.util.TreeMap;
  * The replicated state that belongs to this module.
  *
  * @param addresses the registered replicas; the leader changes {@code membership} until it matches them
- * @param bootNonces the last confirmed boot nonce of each replica
+ * @param bootNonces the last confirmed boot nonce of each replica, which a removal keeps; 0 if it never started
  */
 public record ClusterState(Membership membership, Map<String, String> addresses, Map<String, Long> bootNonces) {
     public ClusterState {
@@ -29,6 +29,7 @@ public record ClusterState(Membership membership, Map<String, String> addresses,
         } else if (operation instanceof Operation.SetAddress change) {
             if (change.address().isEmpty()) {
                 newAddresses.remove(change.replicaId());
+                newBootNonces.putIfAbsent(change.replicaId(), 0L);
 
             } else {
                 newAddresses.put(change.replicaId(), change.address());
@@ -39,5 +40,9 @@ public record ClusterState(Membership membership, Map<String, String> addresses,
 
     public boolean isBootConfirmed(String replicaId, long bootNonce) {
         return Objects.equals(bootNonces.get(replicaId), bootNonce);
+    }
+
+    public boolean wasRemoved(String replicaId) {
+        return bootNonces.containsKey(replicaId) && !addresses.containsKey(replicaId);
     }
 }

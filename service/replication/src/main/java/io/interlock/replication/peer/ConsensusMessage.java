@@ -8,7 +8,7 @@ public sealed interface ConsensusMessage {
     /**
      * The heartbeat between any two replicas. It never waits for the disk.
      *
-     * @param hasLeader whether the sender is, or hears from, the leader of {@code term}
+     * @param hasLeader whether the sender hears from the leader of {@code term}, or is that leader and hears a quorum
      */
     record PeerState(
             int term, boolean isLeader, boolean hasLeader, boolean isSuspect, boolean isReady, long commitIndex)

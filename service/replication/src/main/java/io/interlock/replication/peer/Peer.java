@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A session with one process of another replica. It ends when any of its connections closes, after which sending does
  * nothing. So a response never reaches a later process than the one that sent the request.
+ *
+ * <p>One lost packet stalls a TCP connection for more than a round trip. After a stall, control frames are therefore
+ * also sent on the idle bulk connection, and the receiver takes whichever arrives first.
  */
 public final class Peer {
     /** The limit on queued bulk payloads, and therefore on a snapshot. */
@@ -29,6 +32,7 @@ public final class Peer {
 
     private final MemberId memberId;
     private final long bootNonce;
+    private final boolean acceptsCopies;
     private final EventLoop loop;
     private final List<Connection> connections = new ArrayList<>();
     private final Map<PeerFrame.Channel, Connection> sendConnections = new EnumMap<>(PeerFrame.Channel.class);
@@ -38,10 +42,16 @@ public final class Peer {
     private boolean isChunkScheduled;
     private PeerState state = PeerState.UNKNOWN;
     private long silentTicks;
+    private long controlIdleTicks;
+    private long remainingCopyTicks;
+    private long sentSequence;
+    private long receivedSequence;
+    private long deliveredSequence;
 
-    Peer(MemberId memberId, long bootNonce, EventLoop loop) {
-        this.memberId = memberId;
-        this.bootNonce = bootNonce;
+    Peer(String replicaId, PeerFrame.Hello hello, EventLoop loop) {
+        this.memberId = new MemberId(replicaId, hello.diskId());
+        this.bootNonce = hello.bootNonce();
+        this.acceptsCopies = hello.acceptsCopies();
         this.loop = loop;
     }
 
@@ -59,7 +69,11 @@ public final class Peer {
 
     /** Returns whether a heartbeat arrived within the election timeout. */
     public boolean isResponsive() {
-        return silentTicks < Ticks.ELECTION_TIMEOUT;
+        return hasHeartbeatWithin(Ticks.ELECTION_TIMEOUT);
+    }
+
+    public boolean hasHeartbeatWithin(int tickCount) {
+        return silentTicks < tickCount;
     }
 
     public boolean isOpen() {
@@ -110,6 +124,31 @@ public final class Peer {
 
     void onTick() {
         silentTicks++;
+        controlIdleTicks++;
+        remainingCopyTicks--;
+    }
+
+    boolean hasJustStalled() {
+        return controlIdleTicks == Ticks.STALL_THRESHOLD;
+    }
+
+    void startSendingCopies() {
+        remainingCopyTicks = acceptsCopies ? Ticks.COPY_PERIOD : 0;
+    }
+
+    /** Counts a frame of the control connection, and returns false if its copy was delivered already. */
+    boolean acceptOriginal() {
+        controlIdleTicks = 0;
+        return acceptSequence(++receivedSequence);
+    }
+
+    /** Returns whether the control frame with {@code sequence} is the next one to deliver. */
+    boolean acceptSequence(long sequence) {
+        if (!isOpen() || sequence != deliveredSequence + 1) {
+            return false;
+        }
+        deliveredSequence = sequence;
+        return true;
     }
 
     void close(String reason) {
@@ -148,8 +187,19 @@ public final class Peer {
 
     private void sendControlFrame(PeerFrame frame) {
         Connection connection = sendConnections.get(PeerFrame.Channel.CONTROL);
-        if (connection != null) {
-            connection.send(PeerFrame.encodeFrame(frame));
+        if (connection == null) {
+            return;
+        }
+        byte[] bytes = PeerFrame.encodeFrame(frame);
+        connection.send(bytes);
+        sentSequence++;
+        Connection bulk = sendConnections.get(PeerFrame.Channel.BULK);
+        if (remainingCopyTicks > 0
+                && bytes.length <= CHUNK_BYTES
+                && bulk != null
+                && bulkQueue.isEmpty()
+                && bulk.isWritable()) {
+            bulk.send(PeerFrame.encodeFrame(new PeerFrame.Copy(sentSequence, bytes)));
         }
     }
 }

@@ -42,8 +42,22 @@ final class PeerConnection implements ConnectionHandler {
     @Override
     public void onFrame(byte[] bytes) {
         idleTicks = 0;
-        switch (PeerFrame.decodeFrame(bytes)) {
+        PeerFrame frame = PeerFrame.decodeFrame(bytes);
+        if (frame instanceof PeerFrame.Hello
+                || channel != PeerFrame.Channel.CONTROL
+                || requirePeer().acceptOriginal()) {
+            handleFrame(frame);
+        }
+    }
+
+    private void handleFrame(PeerFrame frame) {
+        switch (frame) {
             case PeerFrame.Hello hello -> onHello(hello);
+            case PeerFrame.Copy copy -> {
+                if (requirePeer().acceptSequence(copy.sequence())) {
+                    handleFrame(PeerFrame.decodeFrame(copy.frame()));
+                }
+            }
             case PeerFrame.Chunk chunk -> onChunk(requirePeer(), chunk);
             case PeerFrame.Consensus consensus -> {
                 if (consensus.message() instanceof PeerState state) {

@@ -10,6 +10,7 @@ sealed interface PeerFrame {
     int HELLO = 1;
     int CONSENSUS = 2;
     int CHUNK = 3;
+    int COPY = 4;
 
     /** The purpose of a connection. Large payloads have their own, so that they never delay a heartbeat. */
     enum Channel {
@@ -18,7 +19,11 @@ sealed interface PeerFrame {
     }
 
     /** Identifies the sending process. It is the first frame in each direction, and is repeated as a keepalive. */
-    record Hello(Channel channel, long incarnation, long diskId, long bootNonce) implements PeerFrame {}
+    record Hello(Channel channel, long incarnation, long diskId, long bootNonce, boolean acceptsCopies)
+            implements PeerFrame {}
+
+    /** Repeats the encoded control frame with the 1-based {@code sequence}, not counting hellos, on the bulk channel. */
+    record Copy(long sequence, byte[] frame) implements PeerFrame {}
 
     /** Carries a consensus message. */
     record Consensus(ConsensusMessage message) implements PeerFrame {}
@@ -35,7 +40,9 @@ sealed interface PeerFrame {
                         .writeByte(hello.channel().ordinal())
                         .writeLong(hello.incarnation())
                         .writeLong(hello.diskId())
-                        .writeLong(hello.bootNonce());
+                        .writeLong(hello.bootNonce())
+                        .writeBoolean(hello.acceptsCopies());
+            case Copy copy -> output.writeByte(COPY).writeLong(copy.sequence()).writeBytes(copy.frame());
             case Consensus consensus ->
                 ConsensusMessageCodec.writeMessage(output.writeByte(CONSENSUS), consensus.message());
             case Chunk chunk ->
@@ -54,6 +61,7 @@ sealed interface PeerFrame {
             case HELLO -> readHello(input);
             case CONSENSUS -> new Consensus(ConsensusMessageCodec.readMessage(input));
             case CHUNK -> new Chunk(input.readEnum(PayloadKind.values()), input.readInt(), input.readBytes());
+            case COPY -> new Copy(input.readIndex(), input.readBytes());
             default -> throw new CorruptDataException("unknown frame type " + type);
         };
     }
@@ -64,6 +72,12 @@ sealed interface PeerFrame {
             throw new CorruptDataException(
                     "the peer uses protocol version " + version + ", expected " + PROTOCOL_VERSION);
         }
-        return new Hello(input.readEnum(Channel.values()), input.readLong(), input.readLong(), input.readLong());
+        // Release 1.0.0 neither writes nor reads the last field.
+        return new Hello(
+                input.readEnum(Channel.values()),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.hasRemaining() && input.readBoolean());
     }
 }

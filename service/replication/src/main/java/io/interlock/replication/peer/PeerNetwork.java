@@ -91,6 +91,9 @@ public final class PeerNetwork {
         connections.removeIf(PeerConnection::isClosed);
         connections.forEach(PeerConnection::onTick);
         peers.values().forEach(Peer::onTick);
+        if (peers.values().stream().anyMatch(Peer::hasJustStalled)) {
+            peers.values().forEach(Peer::startSendingCopies);
+        }
         if (++tickCount % Ticks.RECONNECT_INTERVAL == 0) {
             sendHellos();
             dialMissingPeers();
@@ -99,7 +102,7 @@ public final class PeerNetwork {
 
     PeerFrame.Hello createHello(PeerFrame.Channel channel) {
         HardState state = hardState.get();
-        return new PeerFrame.Hello(channel, state.incarnation(), state.self().diskId(), bootNonce);
+        return new PeerFrame.Hello(channel, state.incarnation(), state.self().diskId(), bootNonce, true);
     }
 
     /** Returns whether this replica may exchange messages with a replica of {@code incarnation}. */
@@ -126,8 +129,7 @@ public final class PeerNetwork {
             }
             closePeer(previous, "the peer has restarted");
         }
-        Peer peer = peers.computeIfAbsent(
-                replicaId, id -> new Peer(new MemberId(id, hello.diskId()), hello.bootNonce(), loop));
+        Peer peer = peers.computeIfAbsent(replicaId, id -> new Peer(id, hello, loop));
         boolean wasOpen = peer.isOpen();
         peer.addConnection(hello.channel(), connection);
         if (!wasOpen && peer.isOpen()) {

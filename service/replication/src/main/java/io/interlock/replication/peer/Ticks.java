@@ -13,11 +13,23 @@ public final class Ticks {
     public static final int EXTENDED_LEADER_TIMEOUT = 30;
     public static final int HEARTBEAT_INTERVAL = 2;
 
+    /** How long a leader hears no quorum before it tells its followers, and stops sending entries. */
+    public static final int LEADER_RECEIVE_TIMEOUT = 8;
+
+    /** How long a follower waits for such a leader to recover, as it does if the followers were only paused. */
+    public static final int IMPAIRED_LEADER_TIMEOUT = 3;
+
     /** How long a first election may take. It includes round trips and syncs, which a stream of heartbeats does not. */
     public static final int ELECTION_TIMEOUT = 20;
 
-    /** How long a leader continues without hearing from a quorum. */
+    /** How long a leader continues while no responsive quorum follows it. No election waits for this. */
     public static final int QUORUM_TIMEOUT = 30;
+
+    /** The silence of a control connection that suggests packet loss, or the start of a failover. */
+    public static final int STALL_THRESHOLD = 5;
+
+    /** How long control frames are sent twice after a stall. */
+    public static final int COPY_PERIOD = 400;
 
     public static final int TRANSFER_TIMEOUT = 30;
     public static final int READ_TIMEOUT = 100;

@@ -1,6 +1,5 @@
 package io.interlock.replication.raft;
 
-import io.interlock.replication.model.MemberId;
 import io.interlock.replication.storage.GroupCommitLog;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -18,7 +17,8 @@ import java.util.List;
 record DeferredRaftStore(GroupCommitLog log) implements RaftStore {
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
-        log.setHardState(log.getHardState().withVote(state.getTerm(), (MemberId) state.getVotedFor()));
+        log.setHardState(
+                log.getHardState().withVote(state.getTerm(), MemberEndpoint.unwrapNullable(state.getVotedFor())));
     }
 
     @Override

@@ -73,7 +73,7 @@ public final class RaftCore {
     }
 
     public @Nullable MemberId getLeader() {
-        return (MemberId) node.state().leader();
+        return MemberEndpoint.unwrapNullable(node.state().leader());
     }
 
     public boolean isLeader() {
@@ -85,7 +85,7 @@ public final class RaftCore {
     }
 
     public boolean isVoter() {
-        return node.state().isVotingMember(getSelf());
+        return node.state().isVotingMember(new MemberEndpoint(getSelf()));
     }
 
     public long getCommitIndex() {
@@ -133,7 +133,7 @@ public final class RaftCore {
         MemberId leader = getLeader();
         durableLog.truncateEntries(0);
         node = startNode(snapshot, List.of());
-        node.state().leader(leader);
+        node.state().leader(MemberEndpoint.wrapNullable(leader));
         node.leaderHeartbeatReceived();
         return true;
     }
@@ -195,7 +195,7 @@ public final class RaftCore {
         if (member.equals(getSelf())) {
             leaderState.flushedLogIndex(Math.max(index, leaderState.flushedLogIndex()));
         } else {
-            leaderState.getFollowerState(member).matchIndex(index);
+            leaderState.getFollowerState(new MemberEndpoint(member)).matchIndex(index);
         }
     }
 
@@ -214,7 +214,7 @@ public final class RaftCore {
     }
 
     public void confirmReadRound(MemberId member, long readRound) {
-        node.tryAckQuery(readRound, member);
+        node.tryAckQuery(readRound, new MemberEndpoint(member));
     }
 
     private RaftNodeImpl startNode(Snapshot snapshot, List<Entry> entries) {

@@ -40,9 +40,9 @@ final class RaftModels {
             return operation;
         }
         return FACTORY.createUpdateRaftGroupMembersOpBuilder()
-                .setMembers(List.copyOf(membership.listMembers()))
-                .setVotingMembers(List.copyOf(membership.voters()))
-                .setEndpoint(membership.voters().getFirst())
+                .setMembers(MemberEndpoint.wrapAll(membership.listMembers()))
+                .setVotingMembers(MemberEndpoint.wrapAll(membership.voters()))
+                .setEndpoint(new MemberEndpoint(membership.voters().getFirst()))
                 .setMode(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)
                 .build();
     }
@@ -56,10 +56,10 @@ final class RaftModels {
 
     static Membership toMembership(Collection<RaftEndpoint> members, Collection<RaftEndpoint> voters) {
         return new Membership(
-                voters.stream().map(MemberId.class::cast).toList(),
+                voters.stream().map(MemberEndpoint::unwrapEndpoint).toList(),
                 members.stream()
                         .filter(member -> !voters.contains(member))
-                        .map(MemberId.class::cast)
+                        .map(MemberEndpoint::unwrapEndpoint)
                         .toList());
     }
 
@@ -78,13 +78,13 @@ final class RaftModels {
         Membership membership = snapshot.cluster().membership();
         return new RestoredRaftState(
                 FACTORY.createRaftEndpointPersistentStateBuilder()
-                        .setLocalEndpoint(hardState.self())
+                        .setLocalEndpoint(new MemberEndpoint(hardState.self()))
                         .setVoting(membership.voters().contains(hardState.self()))
                         .build(),
                 toMembersView(membership, 0),
                 FACTORY.createRaftTermPersistentStateBuilder()
                         .setTerm(hardState.term())
-                        .setVotedFor(hardState.votedFor())
+                        .setVotedFor(MemberEndpoint.wrapNullable(hardState.votedFor()))
                         .build(),
                 createSnapshotMarker(snapshot.index(), snapshot.term(), membership),
                 toLogEntries(entries));
@@ -93,7 +93,7 @@ final class RaftModels {
     static RaftMessage toRaftMessage(MemberId sender, Append append) {
         return FACTORY.createAppendEntriesRequestBuilder()
                 .setGroupId(GROUP_ID)
-                .setSender(sender)
+                .setSender(new MemberEndpoint(sender))
                 .setTerm(append.term())
                 .setPreviousLogIndex(append.previousIndex())
                 .setPreviousLogTerm(append.previousTerm())
@@ -106,7 +106,7 @@ final class RaftModels {
         if (request.kind() == VoteKind.PRE_VOTE) {
             return FACTORY.createPreVoteRequestBuilder()
                     .setGroupId(GROUP_ID)
-                    .setSender(sender)
+                    .setSender(new MemberEndpoint(sender))
                     .setTerm(request.term())
                     .setLastLogIndex(request.lastIndex())
                     .setLastLogTerm(request.lastTerm())
@@ -114,7 +114,7 @@ final class RaftModels {
         }
         return FACTORY.createVoteRequestBuilder()
                 .setGroupId(GROUP_ID)
-                .setSender(sender)
+                .setSender(new MemberEndpoint(sender))
                 .setTerm(request.term())
                 .setLastLogIndex(request.lastIndex())
                 .setLastLogTerm(request.lastTerm())
@@ -125,7 +125,7 @@ final class RaftModels {
     static RaftMessage createGrantedVote(MemberId voter, int term) {
         return FACTORY.createVoteResponseBuilder()
                 .setGroupId(GROUP_ID)
-                .setSender(voter)
+                .setSender(new MemberEndpoint(voter))
                 .setTerm(term)
                 .setGranted(true)
                 .build();
@@ -146,8 +146,8 @@ final class RaftModels {
     private static RaftGroupMembersView toMembersView(Membership membership, long index) {
         return FACTORY.createRaftGroupMembersViewBuilder()
                 .setLogIndex(index)
-                .setMembers(List.copyOf(membership.listMembers()))
-                .setVotingMembers(List.copyOf(membership.voters()))
+                .setMembers(MemberEndpoint.wrapAll(membership.listMembers()))
+                .setVotingMembers(MemberEndpoint.wrapAll(membership.voters()))
                 .build();
     }
 }

@@ -96,7 +96,9 @@ class PeerFrameTest {
                         PeerFrame.Channel.values()[random.nextInt(2)],
                         random.nextLong(),
                         random.nextLong(),
-                        random.nextLong()),
+                        random.nextLong(),
+                        random.nextBoolean()),
+                new PeerFrame.Copy(index, bytes),
                 new PeerFrame.Chunk(PayloadKind.values()[random.nextInt(2)], term, bytes));
         return Stream.concat(messages.map(PeerFrame.Consensus::new), otherFrames)
                 .toList();

@@ -7,7 +7,6 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tokens;
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.InterlockState;
@@ -37,7 +36,7 @@ import java.util.random.RandomGenerator;
  * Nothing is shared with the real replica but its code.
  */
 final class CommandPathWarmUp {
-    private static final int STATION_COUNT = 6;
+
     private static final int COMMANDS_PER_ROUND = 20;
     private static final int ROUNDS_PER_TERM = 2;
     private static final int ROUNDS_PER_HTTP1_ROUND = 5;
@@ -48,7 +47,7 @@ final class CommandPathWarmUp {
     private static final int VIEW_ROUND_COUNT = 2;
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 
-    private final ModelDefinition model = GridGenerator.generate(STATION_COUNT, 1);
+    private final ModelDefinition model = WarmUpGrid.createModel();
     private final RandomGenerator random = new SplittableRandom(1);
     private final Map<Outcome, Integer> countByOutcome = new ConcurrentHashMap<>();
 
@@ -90,7 +89,7 @@ final class CommandPathWarmUp {
                 }
                 requests.add(client.sendRequest(HttpMethod.POST, "/v1/no-operation", Map.of()));
                 if (round % ROUNDS_PER_TERM == 1) {
-                    requests.add(readUntilDone(service, service.transferLeadership()));
+                    requests.add(readUntilDone(service, service.transferLeadership(null)));
                 }
                 // A failed request on a busy machine only makes the warm-up less thorough.
                 CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))

@@ -127,7 +127,7 @@ final class FaultInjector {
             case TRANSFER_LEADERSHIP ->
                 applyFault(
                         () -> {
-                            var unused = replica.getService().transferLeadership();
+                            var unused = replica.getService().transferLeadership(null);
                         },
                         () -> {});
             case KILL_GATEWAY ->

@@ -4,6 +4,7 @@ import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.client.ServiceStatus;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -38,9 +39,17 @@ public final class ClusterCommand extends ClientCommand {
     }
 
     @Command(name = "transfer-leadership", description = "Make another replica the leader, as before a restart.")
-    int transferLeadership() {
+    int transferLeadership(
+            @Parameters(
+                            arity = "0..1",
+                            paramLabel = "REPLICA",
+                            description = "Default: the most up-to-date ready voter.")
+                    @Nullable
+                    String replicaId) {
         return printReply(
-                session -> session.getAdministration().transferLeadership(),
-                status -> Stream.of("Transferred the leadership"));
+                session -> replicaId == null
+                        ? session.getAdministration().transferLeadership()
+                        : session.getAdministration().transferLeadership(replicaId),
+                status -> Stream.of("Transferred the leadership" + (replicaId == null ? "" : " to " + replicaId)));
     }
 }

@@ -67,7 +67,12 @@ final class ClusterRoutes {
                                 exchange -> getStatusAfter(service.removeMember(exchange.getParameter("replicaId")))),
                 Route.define(POST, "/v1/cluster/leadership-transfer", "Move leadership to another replica")
                         .setAccess(Access.ADMINISTRATOR)
-                        .replyWith(ReplicaStatus.class, exchange -> getStatusAfter(service.transferLeadership())),
+                        .addQueryParameter(
+                                "target", "The id of the new leader. Default: the most up-to-date ready voter.")
+                        .replyWith(
+                                ReplicaStatus.class,
+                                exchange ->
+                                        getStatusAfter(service.transferLeadership(exchange.findParameter("target")))),
                 Route.define(GET, "/v1/backup", "Download a backup of the state and the decision archive")
                         .setAccess(Access.ADMINISTRATOR)
                         .replyWithMedia(List.of(GZIP), this::downloadBackup));
