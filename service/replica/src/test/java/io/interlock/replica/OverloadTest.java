@@ -106,24 +106,14 @@ class OverloadTest {
     }
 
     @Test
-    void suspendsRequestsLongerWhileStationsReportAfterAnOutage() {
+    void neverIdlesBetweenSlowDecisionsWhileStationsAreUnknown() {
         leader.setDecisionDurationMs(30);
 
-        assertThat(awaitFailures(submitCommands(leader, "alice", Action.CLOSE, 2)))
+        assertThat(awaitFailures(submitCommands(leader, "alice", Action.OPEN, 3)))
                 .isEmpty();
 
-        assertThat(getIdleTimeNs()).isEqualTo(MILLISECONDS.toNanos(750));
-    }
-
-    @Test
-    void suspendsRequestsForHalfTheDurationOfASlowPass() {
-        world.runFor(MILLISECONDS.toNanos(2_000));
-        leader.setDecisionDurationMs(30);
-
-        assertThat(awaitFailures(submitCommands(leader, "alice", Action.CLOSE, 2)))
-                .isEmpty();
-
-        assertThat(getIdleTimeNs()).isEqualTo(MILLISECONDS.toNanos(15));
+        assertThat(appends).hasSize(3);
+        assertThat(getIdleTimeNs()).isZero();
     }
 
     @Test

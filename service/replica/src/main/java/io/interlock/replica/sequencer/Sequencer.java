@@ -7,7 +7,6 @@ import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Resource;
-import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.state.Decider;
@@ -40,14 +39,6 @@ public final class Sequencer {
     private static final long SLOW_DECISION_MS = 50;
     private static final int MAX_REQUESTS_PER_PASS = 32;
     private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(1);
-    private static final long SLOW_PASS_NS = MILLISECONDS.toNanos(25);
-    private static final long MAX_SUSPENSION_NS = MILLISECONDS.toNanos(100);
-
-    /** After a jump of log time every reading has expired, and the stations report again within this period. */
-    private static final long RECOVERY_PERIOD_NS = MILLISECONDS.toNanos(2_000);
-
-    private static final long MAX_RECOVERY_SUSPENSION_NS = MILLISECONDS.toNanos(750);
-    private static final double RECOVERED_STATION_SHARE = 0.9;
 
     /** Behind a backlog, a request that has waited this long would be answered late, and would make later ones late. */
     private static final long MAX_QUEUE_DELAY_MS = 200;
@@ -61,10 +52,9 @@ public final class Sequencer {
     private final SpeculativeState speculative;
     private final FairQueue<QueuedRequest> queue;
     private final ReceiptPrefetcher receipts;
-    private final long termStartNs;
 
     private boolean isPassScheduled;
-    private boolean areRequestsSuspended;
+
     private boolean isClosed;
 
     private record QueuedRequest(
@@ -78,7 +68,7 @@ public final class Sequencer {
     public Sequencer(ReplicaContext context, TermClock clock, long incarnation) {
         this.context = context;
         this.clock = clock;
-        termStartNs = context.getLoop().getMonotonicTimeNs();
+
         pipeline = new AppendPipeline(context, clock.term());
         speculative = new SpeculativeState(context, clock, pipeline);
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
@@ -201,41 +191,17 @@ public final class Sequencer {
             handleRequest(Objects.requireNonNull(queue.poll()));
         }
         pipeline.appendOpenBatch();
-        long durationNs = context.getLoop().getMonotonicTimeNs() - startNs;
-        if (durationNs > SLOW_PASS_NS && (canDecideRequest() || isAwaitingStations())) {
-            suspendRequests(Math.min(durationNs / 2, MAX_SUSPENSION_NS), MAX_RECOVERY_SUSPENSION_NS);
+        if (context.getLoop().getMonotonicTimeNs() - startNs >= MAX_PASS_DURATION_NS) {
+            // Unlike a queued task, a timer runs only after the loop has read the gateways' sockets again.
+            isPassScheduled = true;
+            context.getLoop().schedule(0, this::runPass);
         } else if (canDecideRequest()) {
             schedulePass();
         }
     }
 
-    /**
-     * Lets telemetry catch up for {@code durationNs}, or up to {@code maxDurationNs} while stations return after an
-     * outage. Checks are slowest on a stale grid, which back-to-back checks would keep stale.
-     */
-    private void suspendRequests(long durationNs, long maxDurationNs) {
-        areRequestsSuspended = true;
-        context.getLoop().schedule(durationNs, () -> {
-            long remainingNs = maxDurationNs - durationNs;
-            if (remainingNs > 0 && isAwaitingStations()) {
-                suspendRequests(Math.min(durationNs, remainingNs), remainingNs);
-            } else {
-                areRequestsSuspended = false;
-                schedulePass();
-            }
-        });
-    }
-
-    private boolean isAwaitingStations() {
-        if (!clock.hasJumped() || context.getLoop().getMonotonicTimeNs() - termStartNs >= RECOVERY_PERIOD_NS) {
-            return false;
-        }
-        List<StationLink> links = speculative.getState().getStationLinks();
-        return StationLink.countFresh(links) < RECOVERED_STATION_SHARE * links.size();
-    }
-
     private boolean canDecideRequest() {
-        return !queue.isEmpty() && !pipeline.isFull() && !areRequestsSuspended;
+        return !queue.isEmpty() && !pipeline.isFull();
     }
 
     private void handleRequest(QueuedRequest request) {
