@@ -41,8 +41,8 @@ public final class GatewayEndpoint implements CommitListener {
     /** Silence is counted in heartbeats and not in time, so that a pause of this process disconnects nobody. */
     private static final int MAX_SILENT_HEARTBEATS = 50;
 
-    /** The silence of all gateways after which the readings have expired. Gateways send a keep-alive four times as often. */
-    private static final int ISOLATED_HEARTBEATS = 20;
+    /** Exceeds the gateways' keep-alive interval of 500 ms, and leaves time for a transfer before readings expire. */
+    private static final int ISOLATED_HEARTBEATS = 8;
 
     private final ReplicaContext context;
     private final Map<String, GatewaySession> sessionByGateway = new TreeMap<>();
@@ -99,11 +99,12 @@ public final class GatewayEndpoint implements CommitListener {
     }
 
     public boolean hasRecentContact() {
-        return heartbeatsWithoutContact < ISOLATED_HEARTBEATS / 2;
+        return heartbeatsWithoutContact < ISOLATED_HEARTBEATS - 2;
     }
 
     public boolean isIsolated() {
-        return heartbeatsWithoutContact >= ISOLATED_HEARTBEATS;
+        return heartbeatsWithoutContact >= ISOLATED_HEARTBEATS
+                && sessionByGateway.values().stream().allMatch(GatewaySession::isReading);
     }
 
     public void stopLeading() {

@@ -105,6 +105,10 @@ final class GatewaySession implements ConnectionHandler {
         return silentIntervalCount <= MAX_RESPONSIVE_INTERVALS;
     }
 
+    boolean isReading() {
+        return isReading;
+    }
+
     /** Counts one more interval, and returns the number of intervals since the last frame. */
     int countSilentInterval() {
         return isReading ? ++silentIntervalCount : 0;

@@ -92,7 +92,7 @@ public final class Replica implements LogListener {
         verifier = new FollowerVerifier(loop, context.metrics());
         idleChecker = new IdleChecker(loop);
         gateways = new GatewayEndpoint(context);
-        gatewayFailover = new GatewayFailover(environment.log(), gateways, this::sendMessage);
+        gatewayFailover = new GatewayFailover(loop, environment.log(), gateways, this::sendMessage);
         statusTracker = new StatusTracker(environment, context.committed(), bounds, peerLevels, context.metrics());
         service = new LocalReplicaService(context, router, statusTracker);
         context.committed().addListener(gateways);

@@ -89,7 +89,7 @@ public final class InMemoryCluster implements AutoCloseable {
                         network,
                         createLog(id, network),
                         new Archive(new MemoryStore()),
-                        new History(new MemoryStore(), Duration.ZERO),
+                        new History(new MemoryStore(), Duration.ZERO, Long.MAX_VALUE),
                         InstantSource.system(),
                         new SplittableRandom(1),
                         new SimpleMeterRegistry(),

@@ -335,7 +335,23 @@ class ScriptedExecutionTest {
     }
 
     @Test
-    void leaderThatNoGatewayReachesHandsOverToTheFollowerThatOneDoes() {
+    void leaderStaysWhileNoReplicaReachesAGateway() {
+        cluster.runForMs(1_000);
+        long term = group.getLeader().getService().getStatus().term();
+
+        group.getReplicas()
+                .forEach(replica -> SimulatedCluster.GATEWAYS.forEach(
+                        gateway -> cluster.world.partition(gateway, replica.getId())));
+        cluster.runForMs(4_000);
+        cluster.world.healWithBackoff();
+        cluster.waitUntilHealthy();
+
+        assertThat(group.getLeader().getService().getStatus().term()).isEqualTo(term);
+    }
+
+    @Test
+    void leaderThatNoGatewayReachesHandsOverBeforeAStationTurnsUnknown() {
+        cluster.runForMs(1_000);
         SimulatedReplica reachable = group.getFollowers().getLast();
         for (SimulatedReplica replica : group.getReplicas()) {
             if (!replica.equals(reachable)) {
@@ -346,6 +362,7 @@ class ScriptedExecutionTest {
         cluster.runForMs(4_000);
 
         assertThat(group.getLeader()).isSameAs(reachable);
+        assertThat(reachable.getCount("interlock.station.losses")).isZero();
         assertThat(submitClose("A.SPARE", false).outcome()).isEqualTo(Outcome.PERMITTED);
     }
 
