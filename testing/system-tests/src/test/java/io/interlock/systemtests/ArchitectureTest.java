@@ -3,12 +3,16 @@ package io.interlock.systemtests;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Instant;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,7 +77,7 @@ class ArchitectureTest {
 
     @ParameterizedTest
     @CsvSource({
-        "io.microraft.., io.interlock.replication..",
+        "io.microraft.., io.interlock.replication.raft",
         "org.rocksdb.., io.interlock.archive.store",
         "com.powsybl.., io.interlock.modelimport..",
         "picocli.., io.interlock.cli.."
@@ -89,11 +93,32 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"replica", "replication"})
+    @ValueSource(strings = {"replica", "replication", "archive"})
     void moduleHasNoPackageCycle(String module) {
         slices().matching("io.interlock.(**)")
                 .should()
                 .beFreeOfCycles()
                 .check(CLASSES.that(JavaClass.Predicates.resideInAPackage("io.interlock." + module + "..")));
+    }
+
+    @Test
+    void decisionCoreAndServiceLoadNothingFromTesting() {
+        noClasses()
+                .that(isInModuleGroup("decision|service"))
+                .should()
+                .dependOnClassesThat(isInModuleGroup("testing"))
+                .check(CLASSES);
+    }
+
+    private static DescribedPredicate<JavaClass> isInModuleGroup(String groupPattern) {
+        Predicate<String> isInGroup =
+                Pattern.compile("/(" + groupPattern + ")/[^/]+/target/").asPredicate();
+        DescribedPredicate<JavaClass> predicate = DescribedPredicate.describe(
+                "are in " + groupPattern,
+                type -> type.getSource()
+                        .filter(source -> isInGroup.test(source.getUri().toString()))
+                        .isPresent());
+        assertThat(CLASSES).anyMatch(predicate);
+        return predicate;
     }
 }

@@ -1,7 +1,6 @@
 package io.interlock.deployment;
 
 import io.interlock.client.ClusterFile;
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.Deployment.Host;
@@ -10,8 +9,6 @@ import io.interlock.gateway.GatewayProcess;
 import io.interlock.protocol.codec.Json;
 import io.interlock.server.process.ReplicaConfiguration;
 import io.interlock.server.process.ReplicaProcess;
-import io.interlock.simulator.SimulatorConfiguration;
-import io.interlock.simulator.SimulatorProcess;
 import io.interlock.transport.PortAllocator;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -20,11 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** A small cluster and its simulated field in this JVM, with real sockets, TLS and files, to train an {@link AotCache}. */
+/** A cluster without stations in this JVM, with real sockets, TLS and files, to train an {@link AotCache}. */
 public final class SingleProcessCluster implements AutoCloseable {
-    private static final int STATION_COUNT = 24;
-    private static final int IEC104_STATION_COUNT = 6;
-    private static final int UPDATE_RATE = 10_000;
 
     /** The process runs at the lowest priority. */
     private static final int LEADER_TIMEOUT_MS = 200;
@@ -34,34 +28,28 @@ public final class SingleProcessCluster implements AutoCloseable {
     private final DeploymentDirectory directory;
     private final Deployment deployment;
     private final List<GatewayProcess> gateways;
-    private final List<SimulatorProcess> simulators;
+
     private final ClusterFile clusterFile;
 
     /** Creates the files in {@code root}, and returns once all replicas are ready. */
-    public SingleProcessCluster(Path root) {
+    public SingleProcessCluster(Path root, ModelDefinition model) {
         directory = new DeploymentDirectory(root.toAbsolutePath());
         deployment = LocalDeployment.createDeployment(
                 LocalClusterOptions.of(directory.getModelFile(), root)
                         .withHttps(true)
                         .withLeaderTimeoutMs(LEADER_TIMEOUT_MS),
                 ports);
-        ModelDefinition model = GridGenerator.generate(STATION_COUNT, 1);
+
         new ClusterInitializer(directory, deployment, model)
                 .initializeCluster(RuleModes.DEFAULTS, new InitialUsers().addSimulationUsers());
-        SimulatedField field = new SimulatedField(directory, deployment, model);
-        List<Integer> iec104Ports = ports.allocatePortList(IEC104_STATION_COUNT);
-        Map<String, Path> simulatorFiles = field.writeConfigurations(
-                new SimulatedField.Settings(UPDATE_RATE, STATION_COUNT, false, iec104Ports, false));
-        clusterFile = field.createClusterFile(id -> 0);
+        clusterFile = new SimulatedField(directory, deployment, model).createClusterFile(id -> 0);
 
         deployment.replicas().forEach(this::startReplica);
         gateways = deployment.gateways().stream()
                 .map(host ->
                         GatewayProcess.start(Json.read(directory.getGatewayFile(host), GatewayConfiguration.class)))
                 .toList();
-        simulators = simulatorFiles.values().stream()
-                .map(file -> SimulatorProcess.start(Json.read(file, SimulatorConfiguration.class)))
-                .toList();
+
         replicas.keySet().forEach(id -> ReplicaReadiness.waitUntilReady(clusterFile, id, Set.of(), () -> {}));
     }
 
@@ -80,7 +68,7 @@ public final class SingleProcessCluster implements AutoCloseable {
 
     @Override
     public void close() {
-        simulators.forEach(SimulatorProcess::close);
+
         gateways.forEach(GatewayProcess::close);
         replicas.values().forEach(ReplicaProcess::close);
         ports.close();
