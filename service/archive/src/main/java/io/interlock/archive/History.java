@@ -6,18 +6,23 @@ import io.interlock.archive.store.KeyValueStore.Row;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
  * The committed log entries, telemetry included, with periodic checkpoints of the state. It lets the audit replay past
- * decisions. Retention is measured in log time, so a step of the wall clock deletes nothing. Thread-safe.
+ * decisions. Retention is measured in log time, so a step of the wall clock deletes nothing. The oldest part is also deleted
+ * when the size nears its limit. Thread-safe.
  */
 public final class History implements AutoCloseable {
     /** The subdirectory of a replica's data directory. */
     public static final String DIRECTORY_NAME = "history";
 
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofMinutes(15);
+
+    /** Deletion needs a checkpoint to start from, so one is kept after each such part of the size limit. */
+    private static final int MIN_CHECKPOINTS_PER_LIMIT = 16;
 
     /** The encoded log entry that created {@code networkVersion}, or the encoded state at that version. */
     public record Item(long networkVersion, boolean isCheckpoint, byte[] bytes) {
@@ -28,10 +33,12 @@ public final class History implements AutoCloseable {
 
     private final KeyValueStore store;
     private final Duration retention;
+    private final long maxBytes;
     private final NavigableMap<Long, Long> checkpointTimesByVersion = new TreeMap<>();
 
-    public History(KeyValueStore store, Duration retention) {
+    public History(KeyValueStore store, Duration retention, long maxBytes) {
         this.store = store;
+        this.maxBytes = maxBytes;
         this.retention = retention;
         StoreFormat.checkVersion(store, DIRECTORY_NAME);
         store.scan(
@@ -49,10 +56,12 @@ public final class History implements AutoCloseable {
         store.write(entries.stream().map(History::createRow).toList());
     }
 
-    /** Keeps {@code state} if the checkpoint interval has passed, and deletes what is older than the retention. */
+    /** Keeps {@code state} if a checkpoint is due, and deletes what exceeds the retention or the size limit. */
     public synchronized void offerCheckpoint(long networkVersion, long logTimeMs, byte[] state) {
         var lastCheckpoint = checkpointTimesByVersion.lastEntry();
-        if (lastCheckpoint == null || logTimeMs - lastCheckpoint.getValue() >= CHECKPOINT_INTERVAL.toMillis()) {
+        if (lastCheckpoint == null
+                || logTimeMs - lastCheckpoint.getValue() >= CHECKPOINT_INTERVAL.toMillis()
+                || estimateBytesFrom(lastCheckpoint.getKey() + 1) >= maxBytes / MIN_CHECKPOINTS_PER_LIMIT) {
             addCheckpoint(networkVersion, logTimeMs, state);
         }
     }
@@ -67,6 +76,16 @@ public final class History implements AutoCloseable {
                 .filter(checkpoint -> logTimeMs - checkpoint.getValue() >= retention.toMillis())
                 .findFirst()
                 .ifPresent(checkpoint -> deleteBeforeCheckpoint(checkpoint.getKey()));
+        long targetBytes = maxBytes - 2 * (maxBytes / MIN_CHECKPOINTS_PER_LIMIT);
+        while (checkpointTimesByVersion.size() > 1
+                && estimateBytesFrom(checkpointTimesByVersion.firstKey()) > targetBytes) {
+            deleteBeforeCheckpoint(
+                    Objects.requireNonNull(checkpointTimesByVersion.higherKey(checkpointTimesByVersion.firstKey())));
+        }
+    }
+
+    private long estimateBytesFrom(long networkVersion) {
+        return store.estimateBytes(createKey(networkVersion, true), Keys.HISTORY.createKey(Long.MAX_VALUE));
     }
 
     /** Removes the items at and after {@code networkVersion}, which a forced recovery has replaced. */
@@ -79,7 +98,7 @@ public final class History implements AutoCloseable {
 
     private void deleteBeforeCheckpoint(long networkVersion) {
         store.deleteRange(Keys.CHECKPOINT_TIME.createKey(0), Keys.CHECKPOINT_TIME.createKey(networkVersion));
-        store.deleteRange(createKey(0, false), createKey(networkVersion, true));
+        store.purgeRange(createKey(0, false), createKey(networkVersion, true));
         checkpointTimesByVersion.headMap(networkVersion).clear();
     }
 

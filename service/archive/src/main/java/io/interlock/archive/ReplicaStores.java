@@ -48,8 +48,9 @@ public final class ReplicaStores {
     }
 
     /** Does not read the whole history, which is large and which no answer depends on. */
-    public static History openHistory(Path dataDirectory, Duration retention) {
-        return openOrReplace(dataDirectory.resolve(History.DIRECTORY_NAME), store -> new History(store, retention));
+    public static History openHistory(Path dataDirectory, Duration retention, long maxBytes) {
+        return openOrReplace(
+                dataDirectory.resolve(History.DIRECTORY_NAME), store -> new History(store, retention, maxBytes));
     }
 
     private static <T> T openOrReplace(Path directory, Function<RocksDbStore, T> loader) {

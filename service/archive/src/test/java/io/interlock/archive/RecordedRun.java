@@ -26,7 +26,7 @@ final class RecordedRun {
     final History history;
 
     RecordedRun(Duration retention) {
-        history = new History(new MemoryStore(), retention);
+        history = new History(new MemoryStore(), retention, Long.MAX_VALUE);
         ModelDefinition model = new TestNetworkBuilder()
                 .addBreaker("A.Q0", "A.1", "A.2", Position.CLOSED)
                 .selectStation("B")

@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.interlock.archive.store.CorruptStoreException;
 import io.interlock.archive.store.RocksDbStore;
 import io.interlock.core.state.log.EntryContent;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,18 +128,18 @@ class ReplicaStoresTest {
     @Test
     void replacesHistoryThatFailedWhileRunning() throws IOException {
         for (int start = 0; start < 2; start++) {
-            try (History history = ReplicaStores.openHistory(directory, RETENTION)) {
+            try (History history = ReplicaStores.openHistory(directory, RETENTION, Long.MAX_VALUE)) {
                 for (int version = 1; version <= 1_000; version++) {
                     history.append(List.of(History.Item.ofEntry(version, new byte[1_000])));
                 }
             }
         }
         damageFiles(History.DIRECTORY_NAME, "*.sst", Damage.FLIP);
-        try (History history = ReplicaStores.openHistory(directory, RETENTION)) {
+        try (History history = ReplicaStores.openHistory(directory, RETENTION, Long.MAX_VALUE)) {
             assertThatThrownBy(() -> history.scanItems(0, item -> true)).isInstanceOf(CorruptStoreException.class);
         }
 
-        ReplicaStores.openHistory(directory, RETENTION).close();
+        ReplicaStores.openHistory(directory, RETENTION, Long.MAX_VALUE).close();
         assertThat(directory).isDirectoryContaining("glob:**/corrupt-history-*");
     }
 
@@ -172,5 +176,38 @@ class ReplicaStoresTest {
                 case DELETE -> Files.delete(file);
             }
         }
+    }
+
+    @Test
+    void historyDeletesItsOldestPartAtTheSizeLimit(@TempDir Path dataDirectory) {
+        long maxBytes = 64 << 20;
+        int entryCount = 8_000;
+        byte[] entry = new byte[64 << 10];
+        new Random(1).nextBytes(entry);
+        List<Long> keptVersions = new ArrayList<>();
+
+        try (History history = ReplicaStores.openHistory(dataDirectory, RETENTION, maxBytes)) {
+            for (int version = 1; version <= entryCount; version++) {
+                history.append(List.of(History.Item.ofEntry(version, entry)));
+                if (version % 16 == 1) {
+                    history.offerCheckpoint(version, version, new byte[1]);
+                }
+            }
+            history.scanItems(0, item -> item.isCheckpoint() || keptVersions.add(item.networkVersion()));
+        }
+
+        assertThat((long) keptVersions.size() * entry.length)
+                .isBetween(maxBytes / 4, maxBytes + RocksDbStore.MAX_UNFLUSHED_BYTES);
+        assertThat(keptVersions)
+                .startsWith(entryCount + 1L - keptVersions.size())
+                .endsWith((long) entryCount);
+        // Write-ahead logs and the files of the top level are freed by later flushes and compactions.
+        assertThat(Stream.of(dataDirectory
+                                .resolve(History.DIRECTORY_NAME)
+                                .toFile()
+                                .listFiles())
+                        .mapToLong(File::length)
+                        .sum())
+                .isLessThan(maxBytes + 3 * RocksDbStore.MAX_UNFLUSHED_BYTES);
     }
 }

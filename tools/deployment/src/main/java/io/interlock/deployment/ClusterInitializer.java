@@ -120,6 +120,7 @@ public final class ClusterInitializer {
                 null,
                 null,
                 null,
+                null,
                 null);
         Path file = directory.getReplicaFile(replica);
         Json.write(file, configuration);

@@ -26,6 +26,15 @@ public interface KeyValueStore extends AutoCloseable {
     /** Deletes the rows from {@code lowKey} up to but excluding {@code highKey}. */
     void deleteRange(byte[] lowKey, byte[] highKey);
 
+    /** As {@link #deleteRange}, but durable, and frees most of the disk space at once. */
+    default void purgeRange(byte[] lowKey, byte[] highKey) {
+        deleteRange(lowKey, highKey);
+        sync();
+    }
+
+    /** Returns the approximate stored size of the rows from {@code lowKey} up to but excluding {@code highKey}. */
+    long estimateBytes(byte[] lowKey, byte[] highKey);
+
     void sync();
 
     @Override

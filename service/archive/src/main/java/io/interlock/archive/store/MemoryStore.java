@@ -43,6 +43,13 @@ public final class MemoryStore implements KeyValueStore {
     }
 
     @Override
+    public synchronized long estimateBytes(byte[] lowKey, byte[] highKey) {
+        return rows.subMap(lowKey, highKey).values().stream()
+                .mapToLong(value -> value.length)
+                .sum();
+    }
+
+    @Override
     public synchronized void sync() {
         syncedRows = new TreeMap<>(rows);
     }

@@ -19,10 +19,12 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.SstPartitionerFactory;
@@ -160,6 +162,29 @@ public final class RocksDbStore implements KeyValueStore {
     @Override
     public void deleteRange(byte[] lowKey, byte[] highKey) {
         runOperation(() -> database.deleteRange(lowKey, highKey));
+    }
+
+    /** A range deletion alone frees no file before a compaction reaches it. */
+    @Override
+    public void purgeRange(byte[] lowKey, byte[] highKey) {
+        KeyValueStore.super.purgeRange(lowKey, highKey);
+        runOperation(
+                () -> database.deleteFilesInRanges(database.getDefaultColumnFamily(), List.of(lowKey, highKey), false));
+    }
+
+    @Override
+    public long estimateBytes(byte[] lowKey, byte[] highKey) {
+        long[] result = new long[1];
+        runOperation(() -> {
+            try (Slice low = new Slice(lowKey);
+                    Slice high = new Slice(highKey)) {
+                result[0] = database.getApproximateSizes(
+                                List.of(new Range(low, high)),
+                                SizeApproximationFlag.INCLUDE_FILES,
+                                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+            }
+        });
+        return result[0];
     }
 
     /** Returns the paths of the table files, and checks that each exists with its recorded size. */

@@ -125,7 +125,7 @@ public final class SimulatedReplica {
                 network,
                 new ObservedLog(process, log, observers),
                 new Archive(archiveStore),
-                new History(historyStore, Duration.ofHours(1)),
+                new History(historyStore, Duration.ofHours(1), Long.MAX_VALUE),
                 () -> {
                     process.advanceClock(Duration.ofMillis(decisionDurationMs).toNanos());
                     return Instant.ofEpochMilli(wallOffsetMs).plusNanos(world.getTimeNs());

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param liveVoltagePercent the initial value of the replicated setting
  * @param snapshotIntervalEntries the number of log entries between snapshots
  * @param historyRetentionHours how long the telemetry that replays past decisions is kept
+ * @param historyMaxMegabytes the disk space of that telemetry, beyond which its oldest part is deleted early
  */
 public record ReplicaConfiguration(
         String id,
@@ -42,8 +43,10 @@ public record ReplicaConfiguration(
         @Nullable Integer maxPendingRequestsPerUser,
         @Nullable Double liveVoltagePercent,
         @Nullable Integer snapshotIntervalEntries,
-        @Nullable Integer historyRetentionHours) {
+        @Nullable Integer historyRetentionHours,
+        @Nullable Integer historyMaxMegabytes) {
     private static final int DEFAULT_HISTORY_RETENTION_HOURS = 72;
+    private static final long DEFAULT_HISTORY_MAX_BYTES = 50_000_000_000L;
 
     public ReplicaConfiguration {
         peers = Collections.unmodifiableMap(new TreeMap<>(peers));
@@ -52,9 +55,13 @@ public record ReplicaConfiguration(
         }
         peers.values().forEach(Addresses::parse);
         Addresses.parse(gatewayAddress);
-        if (historyRetentionHours != null && historyRetentionHours < 1) {
-            throw new InvalidInputException(
-                    "historyRetentionHours is " + historyRetentionHours + ", expected at least 1");
+        checkMinimum("historyRetentionHours", historyRetentionHours, 1);
+        checkMinimum("historyMaxMegabytes", historyMaxMegabytes, 500);
+    }
+
+    private static void checkMinimum(String name, @Nullable Integer value, int minimum) {
+        if (value != null && value < minimum) {
+            throw new InvalidInputException(name + " is " + value + ", expected at least " + minimum);
         }
     }
 
@@ -67,7 +74,20 @@ public record ReplicaConfiguration(
             String gatewayAddress,
             HttpSettings http) {
         return new ReplicaConfiguration(
-                id, dataDirectory, tlsDirectory, peers, gatewayAddress, http, null, null, null, null, null, null, null);
+                id,
+                dataDirectory,
+                tlsDirectory,
+                peers,
+                gatewayAddress,
+                http,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     /** Returns the storage of the replicated log. */
@@ -77,6 +97,14 @@ public record ReplicaConfiguration(
 
     Duration getHistoryRetention() {
         return Duration.ofHours(Objects.requireNonNullElse(historyRetentionHours, DEFAULT_HISTORY_RETENTION_HOURS));
+    }
+
+    /** By default the history leaves three quarters of a small disk to the log and the decisions. */
+    long computeHistoryMaxBytes() {
+        long diskBytes = dataDirectory.toFile().getTotalSpace();
+        long defaultBytes =
+                diskBytes == 0 ? DEFAULT_HISTORY_MAX_BYTES : Math.min(DEFAULT_HISTORY_MAX_BYTES, diskBytes / 4);
+        return historyMaxMegabytes == null ? defaultBytes : historyMaxMegabytes * 1_000_000L;
     }
 
     ReplicaSettings createReplicaSettings() {

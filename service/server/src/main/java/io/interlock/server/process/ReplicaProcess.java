@@ -108,8 +108,10 @@ public final class ReplicaProcess implements AutoCloseable {
         ReplicationSettings replicationSettings = configuration.createReplicationSettings();
         Identity identity = new Identity(Identity.Role.REPLICA, configuration.id());
         Network network = NettyNetwork.createWithTls(TlsFiles.locate(configuration.tlsDirectory(), identity));
-        History history = addResource(
-                ReplicaStores.openHistory(configuration.dataDirectory(), configuration.getHistoryRetention()));
+        History history = addResource(ReplicaStores.openHistory(
+                configuration.dataDirectory(),
+                configuration.getHistoryRetention(),
+                configuration.computeHistoryMaxBytes()));
         Executor logExecutor = createExecutor("log-writer", 1);
         Executor snapshotExecutor = createExecutor("log-snapshot", 2);
         Executor encoderExecutor = createExecutor("log-encoder", 1);

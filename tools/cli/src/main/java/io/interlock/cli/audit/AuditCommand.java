@@ -43,7 +43,7 @@ public final class AuditCommand implements Subcommand {
         }
 
         History openHistory() {
-            return new History(openStore(History.DIRECTORY_NAME), Duration.ofMillis(Long.MAX_VALUE));
+            return new History(openStore(History.DIRECTORY_NAME), Duration.ofMillis(Long.MAX_VALUE), Long.MAX_VALUE);
         }
 
         private RocksDbStore openStore(String name) {
