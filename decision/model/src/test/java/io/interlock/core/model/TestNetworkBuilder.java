@@ -82,7 +82,11 @@ public final class TestNetworkBuilder {
     }
 
     public TestNetworkBuilder addLoad(String id, String node) {
-        builder.addLoad(new Load(id, null, node));
+        return addLoad(id, node, false);
+    }
+
+    public TestNetworkBuilder addLoad(String id, String node, boolean isShunt) {
+        builder.addLoad(new Load(id, null, node, isShunt));
         return addNodes(node);
     }
 

@@ -12,6 +12,9 @@ final class ApplicableRules {
 
     static List<ReasonCode> listRules(Movement movement) {
         List<ReasonCode> rules = new ArrayList<>();
+        if (!movement.isEarthing()) {
+            rules.add(ReasonCode.TAGGED);
+        }
         for (ReasonCode rule : ReasonCode.RULES) {
             if (isApplicable(rule, movement)) {
                 rules.add(rule);
@@ -27,7 +30,7 @@ final class ApplicableRules {
             case EARTH_NOT_ISOLATED -> movement.isClose() && movement.kind() != SwitchKind.BREAKER;
             case UNSYNCHRONIZED_PARALLEL -> movement.isConnecting() && !movement.isSupervised();
             case DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING -> movement.kind() == SwitchKind.DISCONNECTOR;
-            case LOAD_INTERRUPTION, NETWORK_SPLIT -> movement.isLoadBreakingOpen();
+            case LOAD_INTERRUPTION, NETWORK_SPLIT, BYPASS_REMOVAL -> movement.isLoadBreakingOpen();
             case UNDEFINED_AREA -> movement.isClose();
             default -> throw new IllegalArgumentException(rule + " is not a rule");
         };

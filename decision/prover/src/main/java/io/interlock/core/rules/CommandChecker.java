@@ -7,7 +7,6 @@ import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.rules.ConflictFinder.PermitConflict;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Frame;
 import io.interlock.core.rules.condition.Movement;
@@ -61,23 +60,34 @@ public final class CommandChecker {
         this.stepBudget = stepBudget;
     }
 
-    /** Returns whether {@code reason} only says that a search reached its step budget, so that it may be needless. */
-    public static boolean isUndecided(Reason reason) {
-        return reason.message().contains(MessageTemplate.SEARCH_INCOMPLETE.formatText(Map.of()));
-    }
-
     /** Checks a new command: own position, reservation, all rules and conflicts with outstanding permits. */
     public Verdict checkCommand(Command command) {
         Movement movement = Movement.of(model, command);
         Reason deviceReason = checkDevice(movement);
         if (deviceReason != null) {
-            return new Verdict(List.of(deviceReason), SectionSet.EMPTY, List.of());
+            return new Verdict(List.of(deviceReason), SectionSet.EMPTY, List.of(), List.of(), List.of());
         }
         WhatIf whatIf = new WhatIf(state, command.device());
-        List<Reason> reasons = findReasons(whatIf, movement);
-        SectionSet affected =
-                hasLockedReason(reasons) ? SectionSet.EMPTY : new CommandEffect(whatIf, command).getAffectedSections();
-        return new Verdict(reasons, affected, findIgnoredSensors(whatIf, movement));
+        CommandRules.Result own = createRules(whatIf, movement).checkRules(modes);
+        List<Reason> reasons = new ArrayList<>(own.reasons());
+        // After a locked violation, a conflict only adds detail, so it is reported as undecided sooner.
+        long totalSteps = hasLockedReason(reasons)
+                ? DETAIL_STEP_BUDGET
+                : TOTAL_STEP_BUDGET - whatIf.getPathSearch().getStepCount();
+        ConflictTable.Result conflicts =
+                new ConflictTable(whatIf, modes, texts, movement, stepBudget, totalSteps).checkPermits();
+        if (conflicts.refusal() != null) {
+            reasons.add(conflicts.refusal());
+        }
+        SectionSet affected = hasLockedReason(reasons)
+                ? SectionSet.EMPTY
+                : new CommandEffect(conflicts.whatIf(), command).getAffectedSections();
+        return new Verdict(
+                List.copyOf(reasons),
+                affected,
+                findIgnoredSensors(conflicts.whatIf(), movement),
+                conflicts.preemptions(),
+                own.notes());
     }
 
     /** Checks the command of the outstanding permit {@code permitId} again, as if that permit did not exist. */
@@ -93,30 +103,28 @@ public final class CommandChecker {
 
     /** Returns the rules that closing an earthing switch at {@code node} would violate. */
     public List<Reason> checkPortableEarth(int node) {
-        return findReasons(new WhatIf(state, IdIndex.ABSENT), Movement.ofPortableEarth(node));
+        return createRules(new WhatIf(state, IdIndex.ABSENT), Movement.ofPortableEarth(node))
+                .checkRules(modes)
+                .reasons();
     }
 
-    /**
-     * Returns those of {@code sections} that {@code command} newly energizes in some world. A live sensor does not make
-     * a section count as energized already, so induced voltage cannot defeat a hold.
-     */
-    public int[] findEnergizedSections(Command command, int[] sections) {
+    /** Returns whether {@code command} would violate a hold on {@code section}. */
+    public boolean violatesHold(Command command, int section) {
         Movement movement = Movement.of(model, command);
-        if (!movement.isConnecting() || sections.length == 0) {
-            return new int[0];
-        }
-        WhatIf whatIf = new WhatIf(state, command.device());
-        WitnessSearch search = new WitnessSearch(whatIf, stepBudget, TOTAL_STEP_BUDGET);
-        Frame before = new Frame(whatIf.getGraph(View.CONDUCTING), Overlay.EMPTY.withPosition(command.device(), false));
-        return Arrays.stream(sections)
-                .filter(section -> {
-                    int node = model.getSectionNodes(section).getInt(0);
-                    Condition energizes = movement.matchEitherSide((near, far) -> Condition.allOf(
-                            before.connectsWithout(far, node, Features.SOURCE),
-                            before.reachesSeparately(near, Features.VOLTAGE, far)));
-                    return search.findWitness(energizes) != null;
-                })
-                .toArray();
+        return !movement.isEarthing()
+                && createRules(new WhatIf(state, command.device()), movement).findHoldViolation(section) != null;
+    }
+
+    /** Returns a dispatched command that would violate a hold on {@code section}, or null. */
+    public @Nullable OutstandingCommand findHoldViolator(int section) {
+        return Arrays.stream(HoldRule.listPermitDevices(
+                        new WhatIf(state, IdIndex.ABSENT),
+                        model.getSectionNodes(section).getInt(0)))
+                .mapToObj(state::getOutstanding)
+                .flatMap(List::stream)
+                .filter(permit -> permit.isDispatched() && violatesHold(permit.command(), section))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the color changes and the lost loads of {@code command}. */
@@ -130,19 +138,14 @@ public final class CommandChecker {
     private @Nullable Reason checkDevice(Movement movement) {
         int device = movement.device();
         for (OutstandingCommand permit : state.getOutstanding(device)) {
-            if (!(permit.dispatched() && movement.isLoadBreakingOpen())) {
+            if (!(permit.isDispatched() && movement.isLoadBreakingOpen())) {
                 String finding =
                         texts.formatPermit(MessageTemplate.DEVICE_RESERVED, permit, ReasonCode.DEVICE_RESERVED);
-                return new Reason(
+                return Reason.ofConflict(
                         ReasonCode.DEVICE_RESERVED,
-                        RuleMode.LOCKED,
                         Certainty.CERTAIN,
                         texts.formatRefusal(movement, ReasonCode.DEVICE_RESERVED, "", finding),
-                        List.of(),
-                        List.of(),
-                        texts.createConflict(permit),
-                        List.of(),
-                        false);
+                        texts.createConflict(permit));
             }
         }
         Reading reading = state.getReading(device);
@@ -163,48 +166,21 @@ public final class CommandChecker {
                     List.of(texts.createUnknownDevice(device)),
                     null,
                     List.of(),
-                    true);
+                    true,
+                    false,
+                    null);
+        }
+        if (movement.isClose() && model.getSwitch(device).kindUnconfirmed()) {
+            String finding = MessageTemplate.KIND_UNCONFIRMED.formatText(Map.of());
+            return Reason.of(
+                    ReasonCode.KIND_UNCONFIRMED,
+                    texts.formatRefusal(movement, ReasonCode.KIND_UNCONFIRMED, "", finding));
         }
         return null;
     }
 
-    private List<Reason> findReasons(WhatIf whatIf, Movement movement) {
-        WitnessSearch search = new WitnessSearch(whatIf, stepBudget, TOTAL_STEP_BUDGET);
-        HazardRules hazards = new HazardRules(whatIf, movement);
-        List<Reason> reasons = new ArrayList<>();
-        for (ReasonCode rule : ApplicableRules.listRules(movement)) {
-            RuleMode mode = movement.device() == IdIndex.ABSENT
-                    ? modes.getStationMode(rule, model, model.getNodeStation(movement.node1()))
-                    : modes.getMode(rule, model, movement.device());
-            if (mode == RuleMode.DO_NOT_CHECK) {
-                continue;
-            }
-            if (rule == ReasonCode.UNDEFINED_AREA) {
-                UndefinedAreaRule.Violation violation =
-                        UndefinedAreaRule.findViolation(whatIf, movement, Overlay.EMPTY);
-                if (violation != null) {
-                    reasons.add(new ReasonFactory(whatIf, movement, texts).explainUndefinedArea(violation, mode));
-                }
-                continue;
-            }
-            List<Condition> violations = rule.isSupplyRule()
-                    ? List.of(new SupplyRules(whatIf, movement, null).createViolation(rule))
-                    : hazards.listViolations(rule);
-            Finding finding = Finding.searchAny(rule, violations, search);
-            if (finding != null) {
-                reasons.add(new ReasonFactory(whatIf, movement, texts).explainViolation(finding, mode));
-            }
-        }
-        if (movement.device() != IdIndex.ABSENT) {
-            // After a locked violation, a conflict only adds detail, so it is reported as undecided sooner.
-            WitnessSearch conflictSearch =
-                    hasLockedReason(reasons) ? new WitnessSearch(whatIf, stepBudget, DETAIL_STEP_BUDGET) : search;
-            PermitConflict conflict = ConflictFinder.findConflict(whatIf, modes, movement, conflictSearch);
-            if (conflict != null) {
-                reasons.add(new ReasonFactory(whatIf, movement, texts).explainConflict(conflict));
-            }
-        }
-        return List.copyOf(reasons);
+    private CommandRules createRules(WhatIf whatIf, Movement movement) {
+        return new CommandRules(whatIf, movement, texts, new WitnessSearch(whatIf, stepBudget, TOTAL_STEP_BUDGET));
     }
 
     private static boolean hasLockedReason(List<Reason> reasons) {

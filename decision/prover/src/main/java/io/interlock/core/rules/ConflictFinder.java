@@ -18,6 +18,7 @@ import io.interlock.core.topology.search.WhatIf;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the outstanding permits that would gain a violation if a new command were outstanding too. */
@@ -33,42 +34,96 @@ final class ConflictFinder {
     private final Movement movement;
     private final WitnessSearch fullSearch;
     private final RuleInfluence influence;
+    private final Predicate<OutstandingCommand> isSelected;
 
     /** {@code permit} gains the violation in {@code finding}. */
     record PermitConflict(OutstandingCommand permit, Finding finding) {}
 
     private record Candidate(OutstandingCommand permit, ReasonCode rule) {}
 
-    private ConflictFinder(WhatIf whatIf, RuleModes modes, Movement movement, WitnessSearch search) {
+    /** Creates a finder that considers only the permits that {@code isSelected} accepts. */
+    ConflictFinder(
+            WhatIf whatIf,
+            RuleModes modes,
+            Movement movement,
+            WitnessSearch search,
+            Predicate<OutstandingCommand> isSelected) {
         this.whatIf = whatIf;
         this.state = whatIf.getState();
         this.modes = modes;
         this.movement = movement;
         this.fullSearch = search;
         influence = new RuleInfluence(whatIf, movement);
+        this.isSelected = isSelected;
     }
 
     /** Returns the first conflict that has a proven witness or, failing that, one that could not be excluded. */
-    static @Nullable PermitConflict findConflict(
-            WhatIf whatIf, RuleModes modes, Movement movement, WitnessSearch search) {
-        if (whatIf.getState().getOutstandingDeviceCount() == 0) {
-            return null;
-        }
-        boolean includeEarthColor =
-                modes.isCheckedAnywhere(ReasonCode.EARTH_SPREAD) || modes.isCheckedAnywhere(ReasonCode.UNDEFINED_AREA);
-        int[] devices = Influence.findPermitDevices(whatIf, movement, includeEarthColor);
-        PermitConflict conflict =
-                devices.length == 0 ? null : new ConflictFinder(whatIf, modes, movement, search).searchPermits(devices);
+    @Nullable
+    PermitConflict findConflict() {
+        int[] devices = Influence.findPermitDevices(whatIf, movement, includesEarthColor());
+        PermitConflict conflict = searchPermits(devices);
         if (conflict == null || conflict.finding().witness().isProven()) {
             return conflict;
         }
         // The first exploration is short, and lists all permits if it does not finish. A full one may exclude this one.
         int[] influencedDevices =
-                Influence.findPermitDevices(whatIf, movement, includeEarthColor, FULL_EXPLORATION_STEPS);
+                Influence.findPermitDevices(whatIf, movement, includesEarthColor(), FULL_EXPLORATION_STEPS);
         return influencedDevices.length == devices.length
                 ? conflict
-                : new ConflictFinder(whatIf, modes, movement, search.withTotalSteps(SECOND_ATTEMPT_STEPS))
+                : new ConflictFinder(
+                                whatIf, modes, movement, fullSearch.withTotalSteps(SECOND_ATTEMPT_STEPS), isSelected)
                         .searchPermits(influencedDevices);
+    }
+
+    /** Returns one conflict, proven or not, for each device that has any. */
+    List<PermitConflict> listConflicts() {
+        List<PermitConflict> conflicts = new ArrayList<>();
+        for (int device : Influence.findPermitDevices(whatIf, movement, includesEarthColor())) {
+            PermitConflict conflict = searchPermits(new int[] {device});
+            if (conflict != null) {
+                conflicts.add(conflict);
+            }
+        }
+        return conflicts;
+    }
+
+    /** Returns a conflict with {@code outstanding} that is proven for every value of the unknown readings, or null. */
+    @Nullable
+    PermitConflict findConflictForAllUnknowns(OutstandingCommand outstanding, ReasonCode reportedRule) {
+        Movement permit = Movement.of(state.getModel(), outstanding.command());
+        List<ReasonCode> hazardRules = new ArrayList<>();
+        for (ReasonCode rule : ApplicableRules.listRules(permit)) {
+            if (rule == ReasonCode.UNDEFINED_AREA || !canGainViolation(permit, rule)) {
+                continue;
+            }
+            if (rule.isOpeningRule()) {
+                Finding finding = findGain(permit, rule, fullSearch);
+                if (finding != null && finding.witness().isProven()) {
+                    return new PermitConflict(outstanding, finding);
+                }
+            } else {
+                hazardRules.add(rule);
+            }
+        }
+        Finding finding = new CommandSubsets(state, null)
+                .findForAllUnknowns(
+                        reportedRule,
+                        assumptions -> Condition.anyOf(hazardRules.stream()
+                                .map(rule -> createGain(permit, rule, assumptions))
+                                .toArray(Condition[]::new)),
+                        fullSearch);
+        return finding != null && finding.witness().isProven() ? new PermitConflict(outstanding, finding) : null;
+    }
+
+    private Condition createGain(Movement permit, ReasonCode rule, Overlay assumptions) {
+        HazardRules moved = HazardRules.ofPermit(whatIf, permit, movement, true, assumptions);
+        HazardRules unmoved = HazardRules.ofPermit(whatIf, permit, movement, false, assumptions);
+        int[] targets = moved.listTargets(rule);
+        return allOf(moved.createAnyViolation(rule, targets), not(unmoved.createAnyViolation(rule, targets)));
+    }
+
+    private boolean includesEarthColor() {
+        return modes.isCheckedAnywhere(ReasonCode.EARTH_SPREAD) || modes.isCheckedAnywhere(ReasonCode.UNDEFINED_AREA);
     }
 
     private @Nullable PermitConflict searchPermits(int[] devices) {
@@ -112,6 +167,9 @@ final class ConflictFinder {
     private List<Candidate> listCandidates(int device, boolean selectsInTravel) {
         List<Candidate> candidates = new ArrayList<>();
         for (OutstandingCommand permit : state.getOutstanding(device)) {
+            if (!isSelected.test(permit)) {
+                continue;
+            }
             int firstIndex = candidates.size();
             for (ReasonCode rule : ApplicableRules.listRules(Movement.of(state.getModel(), permit.command()))) {
                 if ((rule == ReasonCode.DISCONNECTOR_IN_TRAVEL) == selectsInTravel) {
@@ -128,14 +186,13 @@ final class ConflictFinder {
     private @Nullable PermitConflict searchConflict(
             OutstandingCommand outstanding, ReasonCode rule, WitnessSearch search) {
         Movement permit = Movement.of(state.getModel(), outstanding.command());
-        Finding finding =
-                !outstanding.unprotected() && canGainViolation(permit, rule) ? findGain(permit, rule, search) : null;
+        Finding finding = canGainViolation(permit, rule) ? findGain(permit, rule, search) : null;
         return finding == null ? null : new PermitConflict(outstanding, finding);
     }
 
     private boolean canGainViolation(Movement permit, ReasonCode rule) {
         RuleMode mode = modes.getMode(rule, state.getModel(), permit.device());
-        return (mode == RuleMode.LOCKED || (mode == RuleMode.OVERRIDABLE && !rule.isSupplyRule()))
+        return (mode == RuleMode.LOCKED || (mode == RuleMode.OVERRIDABLE && !rule.isOpeningRule()))
                 && influence.canCauseViolation(permit, rule);
     }
 
@@ -147,26 +204,32 @@ final class ConflictFinder {
             case LOAD_INTERRUPTION, NETWORK_SPLIT ->
                 Finding.searchAny(rule, List.of(createSupplyGain(permit, rule, search)), search);
             case UNDEFINED_AREA -> Finding.searchAny(rule, List.of(Condition.of(gainsUndefinedArea(permit))), search);
+            case BYPASS_REMOVAL -> {
+                Finding existing = findBypassRemoval(permit, null, search);
+                yield existing != null && existing.witness().isProven()
+                        ? null
+                        : findBypassRemoval(permit, movement, search);
+            }
             default -> findHazardGain(permit, rule, search);
         };
     }
 
     /** In one world, {@code permit} violates {@code rule} with the device moved and not with it unmoved. */
     private @Nullable Finding findHazardGain(Movement permit, ReasonCode rule, WitnessSearch search) {
-        HazardRules moved = HazardRules.ofPermit(whatIf, permit, movement, true);
-        HazardRules unmoved = HazardRules.ofPermit(whatIf, permit, movement, false);
-        int[] devices = moved.listEndangeredDevices(rule);
+        HazardRules moved = HazardRules.ofPermit(whatIf, permit, movement, true, Overlay.EMPTY);
+        HazardRules unmoved = HazardRules.ofPermit(whatIf, permit, movement, false, Overlay.EMPTY);
+        int[] targets = moved.listTargets(rule);
         List<Condition> unmovedSafety = List.of();
         Finding best = null;
-        for (int index = 0; index < devices.length; index++) {
-            if (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL && !influence.canCauseLoading(permit, devices[index])) {
+        for (int index = 0; index < targets.length; index++) {
+            if (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL && !influence.canCauseLoading(permit, targets[index])) {
                 continue;
             }
-            Condition violation = moved.createViolation(rule, devices[index]);
+            Condition violation = moved.createViolation(rule, targets[index]);
             if (!search.isRefutedByBounds(violation, BOUND_STEPS)) {
                 if (unmovedSafety.isEmpty()) {
-                    unmovedSafety = Arrays.stream(devices)
-                            .mapToObj(device -> not(unmoved.createViolation(rule, device)))
+                    unmovedSafety = Arrays.stream(targets)
+                            .mapToObj(target -> not(unmoved.createViolation(rule, target)))
                             .toList();
                 }
                 Witness witness = search.findWitness(allOf(violation, unmovedSafety.get(index)), unmovedSafety);
@@ -188,6 +251,19 @@ final class ConflictFinder {
         return existing != null && existing.isProven()
                 ? Condition.of(false)
                 : new SupplyRules(whatIf, permit, movement).createViolation(rule);
+    }
+
+    private @Nullable Finding findBypassRemoval(
+            Movement permit, @Nullable Movement additionalCommand, WitnessSearch search) {
+        CommandSubsets subsets = new CommandSubsets(state, additionalCommand);
+        Finding best = null;
+        for (int disconnector : BypassRemovalRule.listDisconnectors(whatIf, permit)) {
+            best = Finding.selectStronger(
+                    best,
+                    HazardRules.findOpeningViolation(
+                            whatIf, permit, ReasonCode.BYPASS_REMOVAL, new int[] {disconnector}, subsets, search));
+        }
+        return best;
     }
 
     private boolean gainsUndefinedArea(Movement permit) {

@@ -45,6 +45,11 @@ final class EvidencePath {
         return endAtPoint(device);
     }
 
+    Evidence traceToSection(int section) {
+        traceToNode(false, node -> model.getNodeSection(node) == section);
+        return new Evidence(List.copyOf(elements), model.describeSection(section));
+    }
+
     /** A live sensor is usually on the section itself, so a path to {@code features} shows more of the switches. */
     Evidence traceToFeatureOrSensor(int features) {
         return traceToFeature(

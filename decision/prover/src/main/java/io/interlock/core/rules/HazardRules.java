@@ -17,6 +17,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Frame;
 import io.interlock.core.rules.condition.Movement;
+import io.interlock.core.rules.condition.WitnessSearch;
 import io.interlock.core.topology.Features;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
@@ -29,7 +30,9 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The rules that are defined on one world, each as the condition under which a movement violates it. */
 final class HazardRules {
@@ -57,30 +60,58 @@ final class HazardRules {
     }
 
     /** Returns the rules of {@code permit} in the worlds where {@code other} has moved, or in those where it has not. */
-    static HazardRules ofPermit(WhatIf whatIf, Movement permit, Movement other, boolean hasMoved) {
+    static HazardRules ofPermit(WhatIf whatIf, Movement permit, Movement other, boolean hasMoved, Overlay assumptions) {
         boolean isClosed = other.isClose() == hasMoved;
         // The possible graph follows the readings, so it keeps a device that is about to open.
         Overlay possible = Overlay.ALL_ACTIVE.withPosition(other.device(), isClosed || !other.isClose());
-        return new HazardRules(whatIf, permit, Overlay.EMPTY.withPosition(other.device(), isClosed), possible);
+        return new HazardRules(whatIf, permit, assumptions.withPosition(other.device(), isClosed), possible);
+    }
+
+    /** Searches for a violation by {@code opening} at one of {@code targets}, for every value of the unknown readings. */
+    static @Nullable Finding findOpeningViolation(
+            WhatIf whatIf,
+            Movement opening,
+            ReasonCode rule,
+            int[] targets,
+            CommandSubsets subsets,
+            WitnessSearch search) {
+        if (targets.length == 0 || !subsets.canBeCertainlyClosed(opening.device())) {
+            return null;
+        }
+        return subsets.findForAllUnknowns(
+                rule,
+                assumptions -> new HazardRules(whatIf, opening, assumptions, Overlay.ALL_ACTIVE)
+                        .createAnyViolation(rule, targets),
+                search);
+    }
+
+    Condition createAnyViolation(ReasonCode rule, int[] targets) {
+        return anyOf(Arrays.stream(targets)
+                .mapToObj(target -> createViolation(rule, target))
+                .toArray(Condition[]::new));
     }
 
     /** Lists the independent ways to violate {@code rule}, which must apply to the movement. */
     List<Condition> listViolations(ReasonCode rule) {
         List<Condition> violations = new ArrayList<>();
-        for (int device : listEndangeredDevices(rule)) {
-            violations.add(createViolation(rule, device));
+        for (int target : listTargets(rule)) {
+            violations.add(createViolation(rule, target));
         }
         return violations;
     }
 
-    /** Lists the devices at which {@code rule} may be violated: the moved one, or the disconnectors that it may load. */
-    int[] listEndangeredDevices(ReasonCode rule) {
+    /** Lists where {@code rule} may be violated: at the moved device, at disconnectors, or at held sections. */
+    int[] listTargets(ReasonCode rule) {
         if (!movement.isEarthingSwitch() && hasHarmlessSide(rule)) {
             return IntArrays.EMPTY_ARRAY;
         }
-        return rule == ReasonCode.DISCONNECTOR_IN_TRAVEL
-                ? Influence.findExposedDisconnectors(whatIf, movement)
-                : new int[] {movement.device()};
+        return switch (rule) {
+            case DISCONNECTOR_IN_TRAVEL -> Influence.findExposedDisconnectors(whatIf, movement);
+            case BYPASS_REMOVAL -> BypassRemovalRule.listDisconnectors(whatIf, movement);
+            case TAGGED ->
+                whatIf.getState().hasHolds() ? HoldRule.listHeldSections(whatIf, movement) : IntArrays.EMPTY_ARRAY;
+            default -> new int[] {movement.device()};
+        };
     }
 
     /** Most commands switch a dead end that lacks what {@code rule} needs on each side, so no condition is built. */
@@ -97,17 +128,20 @@ final class HazardRules {
                 && (PossibleFeatures.findForDeadEnd(whatIf.getGraph(view), movement.device()) & neededFeatures) == 0;
     }
 
-    /** {@code device} is one of {@link #listEndangeredDevices}. */
-    Condition createViolation(ReasonCode rule, int device) {
+    /** {@code target} is one of {@link #listTargets}. */
+    Condition createViolation(ReasonCode rule, int target) {
         return switch (rule) {
-            case DISCONNECTOR_IN_TRAVEL -> putsUnderLoad(device);
+            case DISCONNECTOR_IN_TRAVEL -> putsUnderLoad(target);
+            case BYPASS_REMOVAL -> BypassRemovalRule.createViolation(before, movement, target);
+            case TAGGED -> HoldRule.createViolation(before, movement, target);
             case ENERGIZE_EARTHED -> movement.matchEitherSide(this::energizesEarth);
             case EARTH_ENERGIZED -> reachesHazard(before.graph(), VOLTAGE);
             case EARTH_NOT_ISOLATED ->
                 movement.isEarthing()
-                        ? reachesHazard(createIsolationGraph(), INFEED)
+                        ? reachesHazard(createIsolationGraph(whatIf, movement.node1()), INFEED)
                         : movement.matchEitherSide(this::removesIsolation);
-            case EARTH_BOUNDARY_LOAD -> Condition.of(!listBoundaryLoadNodes().isEmpty());
+            case EARTH_BOUNDARY_LOAD ->
+                Condition.of(!listBoundaryLoadNodes(whatIf, movement.node1()).isEmpty());
             case VOLTAGE_PRESENT -> before.reaches(movement.node1(), LIVE_SENSOR);
             case UNSYNCHRONIZED_PARALLEL -> joinsIslands();
             case DISCONNECTOR_UNDER_LOAD -> new DisconnectorDuty(model, movement.device(), before, null).switchesLoad();
@@ -118,17 +152,17 @@ final class HazardRules {
         };
     }
 
-    /** Lists the load nodes that no switch can separate from the earthed node. */
-    IntList listBoundaryLoadNodes() {
-        IntList nodes =
-                NodeSearch.overBranches(whatIf.getState(), movement.node1()).listNodes();
+    /** Lists the load nodes that no switch can separate from {@code start}. */
+    static IntList listBoundaryLoadNodes(WhatIf whatIf, int start) {
+        IntList nodes = NodeSearch.overBranches(whatIf.getState(), start).listNodes();
         nodes.removeIf(node -> (whatIf.getState().getNodeFeatures(node) & LOAD) == 0);
         return nodes;
     }
 
-    /** Returns the isolation view without the boundary loads, which have a rule of their own. */
-    ContractedGraph createIsolationGraph() {
-        return whatIf.getGraph(View.ISOLATION).withoutFeature(LOAD, new IntOpenHashSet(listBoundaryLoadNodes()));
+    /** Returns the isolation view without the boundary loads of {@code node}. */
+    static ContractedGraph createIsolationGraph(WhatIf whatIf, int node) {
+        return whatIf.getGraph(View.ISOLATION)
+                .withoutFeature(LOAD, new IntOpenHashSet(listBoundaryLoadNodes(whatIf, node)));
     }
 
     private Condition putsUnderLoad(int disconnector) {
@@ -164,16 +198,13 @@ final class HazardRules {
     }
 
     private Condition removesIsolation(int near, int far) {
-        Frame isolation = before.withView(View.ISOLATION);
-        return anyOf(
-                joinsEarthedSide(isolation, near, far, INFEED),
-                allOf(isolation.reachesWithout(far, EARTH, VOLTAGE), isolation.reachesSeparately(near, VOLTAGE, far)));
+        return joinsEarthedSide(before.withView(View.ISOLATION), near, far, INFEED);
     }
 
     /** {@code near} has one of {@code hazards}, and {@code far} is separate, earthed and not evidently live. */
     private Condition joinsEarthedSide(Frame frame, int near, int far, int hazards) {
         Condition isEarthed = anyOf(
-                frame.reachesWithout(far, EARTH, hazards),
+                frame.reachesWithout(far, EARTH, VOLTAGE),
                 frame.reachesWithout(far, REPORTED_EARTH, LIVE_SENSOR),
                 allOf(not(new Frame(frame.graph(), possible).reaches(far, SOURCE)), frame.reaches(far, EARTH)));
         return allOf(not(frame.connects(near, far)), isEarthed, frame.reachesSeparately(near, hazards, far));

@@ -70,6 +70,9 @@ final class Influence {
             influence.addNearestPermits();
             influence.points.addAll(IntList.of(whatIf.getState().listOutstandingDevices()));
         }
+        if (whatIf.getState().hasHolds()) {
+            influence.points.addAll(IntList.of(HoldRule.listPermitDevices(whatIf, movement)));
+        }
         return influence.selectPoints(influence::hasPermit);
     }
 

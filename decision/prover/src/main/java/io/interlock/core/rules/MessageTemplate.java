@@ -25,11 +25,17 @@ enum MessageTemplate {
     DISCONNECTOR_CHARGING("it would switch the charging current of a line or transformer"),
     LOAD_INTERRUPTION("it would interrupt the supply to {target}"),
     NETWORK_SPLIT("it would split the network into two live parts that are not synchronous"),
+    BYPASS_REMOVAL("it would remove the bypass of {target}, which is in travel, and put it under load"),
+    HOLD_ENERGIZED("it could energize {target}"),
+    HOLD_ISOLATION_REMOVED("it could energize or end the isolation of {target}"),
+    HOLD_EARTH_REMOVED("it would remove an earth from {target}"),
+    HELD_SECTION("{section}, which has the hold tag {tag} of {owners} ({note})"),
     EARTH_SPREAD("it would extend the zone earthed by {target}"),
     UNDEFINED_AREA("the state of {target} is undefined"),
 
     POSITION_UNKNOWN("its position is unknown ({cause})"),
     ALREADY_IN_POSITION("it is already in that position"),
+    KIND_UNCONFIRMED("the export does not say whether it is an earthing switch"),
     DEVICE_RESERVED("{holder} holds permit {permit} for it"),
     PERMIT_CONFLICT("permit {permit}, which {holder} holds to {command}, would then violate {rule}"),
 
@@ -37,6 +43,10 @@ enum MessageTemplate {
     UNKNOWN_SENSOR("{device} has no valid reading ({cause})"),
     OUTSTANDING_PERMIT("{holder} holds permit {permit} to {command}"),
     SEARCH_INCOMPLETE("too many positions are uncertain to prove it safe within the work limit"),
+    BYPASS_WARNING(
+            "Warning: {device} is in travel, and this opening may remove its bypass and put it under load. Unknown readings leave that undetermined."),
+    OVERDUE_NOTE(
+            "Permit {permit}, which {holder} holds to {command}, is past its operating window and still in doubt. It no longer blocks an opening."),
     FURTHER_ITEMS("{items} and {count} more");
 
     private final String text;

@@ -1,5 +1,6 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param conflict the other permit, for PERMIT_CONFLICT and DEVICE_RESERVED or if the violation needs its movement
  * @param loads the ids of all loads that the violation concerns, in model order
  * @param dependsOnUnknown whether a value of the unknown readings could remove the violation; if so, no override applies
+ * @param undecided whether a search reached its work limit, so that the refusal may be needless
+ * @param remainingWaitMs for an opening, the longest time for which dispatched commands can still block it
  */
 public record Reason(
         ReasonCode code,
@@ -25,12 +28,56 @@ public record Reason(
         List<UnknownDevice> unknownDevices,
         @Nullable Conflict conflict,
         List<String> loads,
-        boolean dependsOnUnknown) {
+        boolean dependsOnUnknown,
+        @SinceLevel(value = 2, omittable = true) boolean undecided,
+        @SinceLevel(value = 2, omittable = true) @Nullable Long remainingWaitMs) {
 
     /** Returns a locked, certain reason without topological detail. */
     public static Reason of(ReasonCode code, String message) {
         return new Reason(
-                code, RuleMode.LOCKED, Certainty.CERTAIN, message, List.of(), List.of(), null, List.of(), false);
+                code,
+                RuleMode.LOCKED,
+                Certainty.CERTAIN,
+                message,
+                List.of(),
+                List.of(),
+                null,
+                List.of(),
+                false,
+                false,
+                null);
+    }
+
+    /** Returns a locked reason that names another permit, without topological detail. */
+    public static Reason ofConflict(ReasonCode code, Certainty certainty, String message, Conflict conflict) {
+        return new Reason(
+                code,
+                RuleMode.LOCKED,
+                certainty,
+                message,
+                List.of(),
+                List.of(),
+                conflict,
+                List.of(),
+                false,
+                false,
+                null);
+    }
+
+    public Reason withRemainingWait(long waitMs) {
+        String text = message + " The wait is at most " + Math.ceilDiv(waitMs, 1_000) + " s.";
+        return new Reason(
+                code,
+                mode,
+                certainty,
+                text,
+                path,
+                unknownDevices,
+                conflict,
+                loads,
+                dependsOnUnknown,
+                undecided,
+                waitMs);
     }
 
     /** Returns whether two users may override this reason. */

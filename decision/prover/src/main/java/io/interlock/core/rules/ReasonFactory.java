@@ -3,6 +3,7 @@ package io.interlock.core.rules;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.SwitchKind;
 import io.interlock.core.rules.ConflictFinder.PermitConflict;
 import io.interlock.core.rules.EvidencePath.Evidence;
 import io.interlock.core.rules.Reason.Conflict;
@@ -26,6 +27,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns findings into {@link Reason}s: their certainty, the points that they depend on, their path and their text. */
@@ -66,26 +68,58 @@ final class ReasonFactory {
         ReasonCode rule = finding.rule();
         IntList loadNodes = switch (rule) {
             case LOAD_INTERRUPTION -> new SupplyRules(whatIf, movement, null).listInterruptedNodes(search);
-            case EARTH_BOUNDARY_LOAD -> hazards.listBoundaryLoadNodes();
+            case EARTH_BOUNDARY_LOAD -> HazardRules.listBoundaryLoadNodes(whatIf, movement.node1());
             default -> IntList.of();
         };
-        List<String> loads = listLoadIds(loadNodes);
+        List<String> loads = listLoadIds(
+                loadNodes, rule == ReasonCode.LOAD_INTERRUPTION ? model::getNodeCustomers : model::getNodeLoads);
         Evidence evidence = traceEvidence(finding, loadNodes);
         MessageTemplate template = rule == ReasonCode.EARTH_NOT_ISOLATED && movement.isConnecting()
                 ? MessageTemplate.ISOLATION_REMOVED
                 : MessageTemplate.valueOf(rule.name());
         String text =
                 template.formatText(Map.of("target", ReasonTexts.appendCount(evidence.target(), loads.size() - 1)));
-        return createReason(rule, mode, analyzeDependency(finding), new Detail(text, evidence, loads, null));
+        return createReason(
+                rule,
+                mode,
+                analyzeDependency(finding, movement.isLoadBreakingOpen()),
+                new Detail(text, evidence, loads, null));
     }
 
-    Reason explainConflict(PermitConflict conflict) {
+    Reason explainHold(Finding finding, int section) {
+        boolean removesIsolation = movement.isClose() && movement.kind() != SwitchKind.BREAKER;
+        MessageTemplate closeTemplate =
+                removesIsolation ? MessageTemplate.HOLD_ISOLATION_REMOVED : MessageTemplate.HOLD_ENERGIZED;
+        String text = (movement.isClose() ? closeTemplate : MessageTemplate.HOLD_EARTH_REMOVED)
+                .formatText(Map.of("target", texts.describeHeldSection(section)));
+        Evidence evidence = startPath(finding, whatIf.getGraph(removesIsolation ? View.ISOLATION : View.CONDUCTING))
+                .traceToSection(section);
+        return createReason(
+                ReasonCode.TAGGED,
+                RuleMode.LOCKED,
+                analyzeDependency(finding, movement.isLoadBreakingOpen()),
+                new Detail(text, evidence, List.of(), null));
+    }
+
+    Reason explainBypassRemoval(Finding finding, int disconnector, RuleMode mode) {
+        Evidence evidence =
+                startPath(finding, whatIf.getGraph(View.SWITCHES_ONLY)).traceToDevice(disconnector);
+        String text = MessageTemplate.BYPASS_REMOVAL.formatText(Map.of("target", evidence.target()));
+        return createReason(
+                finding.rule(), mode, analyzeDependency(finding, true), new Detail(text, evidence, List.of(), null));
+    }
+
+    Reason explainConflict(PermitConflict conflict, boolean holdsForAllUnknowns) {
         String text = texts.formatPermit(
                 MessageTemplate.PERMIT_CONFLICT,
                 conflict.permit(),
                 conflict.finding().rule());
         Detail detail = new Detail(text, Evidence.NONE, List.of(), texts.createConflict(conflict.permit()));
-        return createReason(ReasonCode.PERMIT_CONFLICT, RuleMode.LOCKED, analyzeDependency(conflict.finding()), detail);
+        return createReason(
+                ReasonCode.PERMIT_CONFLICT,
+                RuleMode.LOCKED,
+                analyzeDependency(conflict.finding(), holdsForAllUnknowns),
+                detail);
     }
 
     Reason explainUndefinedArea(UndefinedAreaRule.Violation violation, RuleMode mode) {
@@ -109,10 +143,10 @@ final class ReasonFactory {
      * A finding is certain if no world avoids it. It depends on an unknown reading if, with the outstanding commands
      * as in its witness, some value of the unknown readings avoids it.
      */
-    private Dependency analyzeDependency(Finding finding) {
+    private Dependency analyzeDependency(Finding finding, boolean holdsForAllUnknowns) {
         Witness witness = finding.witness();
         if (!witness.isProven()) {
-            return new Dependency(Certainty.POSSIBLE, !finding.rule().isSupplyRule(), witness.activePoints(), witness);
+            return new Dependency(Certainty.POSSIBLE, !holdsForAllUnknowns, witness.activePoints(), witness);
         }
         Condition absence = Condition.not(finding.condition());
         Witness safeWorld = search.findWitnessAssuming(absence, Overlay.EMPTY);
@@ -120,8 +154,7 @@ final class ReasonFactory {
             return new Dependency(Certainty.CERTAIN, false, IntList.of(), witness);
         }
         Overlay permitPositions = point -> isUnknown(point) ? PointState.UNCERTAIN : witness.getState(point);
-        Witness safeReadings =
-                finding.rule().isSupplyRule() ? null : search.findWitnessAssuming(absence, permitPositions);
+        Witness safeReadings = holdsForAllUnknowns ? null : search.findWitnessAssuming(absence, permitPositions);
         IntList points = new IntArrayList(witness.activePoints());
         points.addAll((safeReadings == null ? safeWorld : safeReadings).activePoints());
         return new Dependency(Certainty.POSSIBLE, safeReadings != null, points, witness);
@@ -131,7 +164,8 @@ final class ReasonFactory {
         List<UnknownDevice> unknownDevices = new ArrayList<>();
         List<String> causes = new ArrayList<>();
         Conflict conflict = detail.conflict();
-        if (dependency.world() instanceof Witness witness && !witness.isProven()) {
+        boolean isUndecided = dependency.world() instanceof Witness witness && !witness.isProven();
+        if (isUndecided) {
             causes.add(MessageTemplate.SEARCH_INCOMPLETE.formatText(Map.of()));
         }
         int[] points = dependency.points().isEmpty()
@@ -170,19 +204,21 @@ final class ReasonFactory {
                 List.copyOf(unknownDevices),
                 conflict,
                 detail.loads(),
-                dependency.dependsOnUnknown());
+                dependency.dependsOnUnknown(),
+                isUndecided,
+                null);
     }
 
     private Evidence traceEvidence(Finding finding, IntList loadNodes) {
-        Overlay world = finding.witness().isProven() ? finding.witness() : Overlay.ALL_ACTIVE;
         ContractedGraph graph = switch (finding.rule()) {
             case EARTH_NOT_ISOLATED ->
-                movement.isEarthing() ? hazards.createIsolationGraph() : whatIf.getGraph(View.ISOLATION);
+                movement.isEarthing()
+                        ? HazardRules.createIsolationGraph(whatIf, movement.node1())
+                        : whatIf.getGraph(View.ISOLATION);
             case EARTH_SPREAD -> whatIf.getGraph(View.WITHOUT_TRANSFORMERS);
             default -> whatIf.getGraph(View.CONDUCTING);
         };
-        EvidencePath path =
-                new EvidencePath(graph, world.withPosition(movement.device(), false), movement.getTerminals());
+        EvidencePath path = startPath(finding, graph);
         return switch (finding.rule()) {
             case ENERGIZE_EARTHED, EARTH_SPREAD -> path.traceToFeature(Features.EARTH);
             case EARTH_ENERGIZED -> path.traceToFeatureOrSensor(Features.SOURCE);
@@ -198,8 +234,13 @@ final class ReasonFactory {
         };
     }
 
+    private EvidencePath startPath(Finding finding, ContractedGraph graph) {
+        Overlay world = finding.witness().isProven() ? finding.witness() : Overlay.ALL_ACTIVE;
+        return new EvidencePath(graph, world.withPosition(movement.device(), false), movement.getTerminals());
+    }
+
     private Evidence traceLoadedDisconnector(EvidencePath path, Witness witness) {
-        for (int disconnector : hazards.listEndangeredDevices(ReasonCode.DISCONNECTOR_IN_TRAVEL)) {
+        for (int disconnector : hazards.listTargets(ReasonCode.DISCONNECTOR_IN_TRAVEL)) {
             if (search.findWitnessAssuming(
                             hazards.createViolation(ReasonCode.DISCONNECTOR_IN_TRAVEL, disconnector),
                             witness.isProven() ? witness : Overlay.EMPTY)
@@ -210,12 +251,12 @@ final class ReasonFactory {
         return Evidence.NONE;
     }
 
-    private List<String> listLoadIds(IntList nodes) {
+    private List<String> listLoadIds(IntList nodes, IntFunction<IntList> getLoads) {
         if (nodes.isEmpty()) {
             return List.of();
         }
         IntList loads = new IntArrayList();
-        nodes.forEach(node -> loads.addAll(model.getNodeLoads(node)));
+        nodes.forEach(node -> loads.addAll(getLoads.apply(node)));
         return loads.intStream()
                 .sorted()
                 .distinct()

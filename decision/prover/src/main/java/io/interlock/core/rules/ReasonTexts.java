@@ -6,6 +6,7 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.Reason.Conflict;
 import io.interlock.core.rules.Reason.UnknownDevice;
 import io.interlock.core.rules.condition.Movement;
+import io.interlock.core.topology.Hold;
 import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.TopologyState;
 import java.util.Map;
@@ -60,6 +61,19 @@ final class ReasonTexts {
                 active ? "closed" : "open",
                 "cause",
                 describeCause(point)));
+    }
+
+    String describeHeldSection(int section) {
+        Hold hold = state.getHolds(section).getFirst();
+        return MessageTemplate.HELD_SECTION.formatText(Map.of(
+                "section",
+                model.describeSection(section),
+                "tag",
+                hold.tagId(),
+                "owners",
+                String.join(", ", hold.owners()),
+                "note",
+                hold.note()));
     }
 
     String describeCause(int point) {

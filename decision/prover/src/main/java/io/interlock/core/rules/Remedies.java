@@ -20,7 +20,7 @@ public final class Remedies {
                 "; join them with a synchronizing close of a synchro-check breaker, or de-energize one first";
             case DISCONNECTOR_UNDER_LOAD ->
                 "; open the circuit's breaker first or, for a busbar transfer, close the coupler";
-            case DISCONNECTOR_IN_TRAVEL -> "; wait until that disconnector reports its end position";
+            case DISCONNECTOR_IN_TRAVEL, BYPASS_REMOVAL -> "; wait until that disconnector reports its end position";
             case DISCONNECTOR_CHARGING -> "; open a breaker in series with it first";
             case LOAD_INTERRUPTION -> "; connect another supply first";
             case NETWORK_SPLIT -> "; close another connection between them first";
@@ -28,7 +28,8 @@ public final class Remedies {
             case POSITION_UNKNOWN -> "; wait for a valid reading";
             case DEVICE_RESERVED, PERMIT_CONFLICT -> "; wait until that permit has ended";
             case TAGGED -> "; each owner must remove the tag first";
-            case PERMIT_EXPIRED, PERMIT_CANCELLED, SECTION_CHANGED -> "; request a new permit";
+            case PERMIT_EXPIRED, PERMIT_CANCELLED, PERMIT_PREEMPTED, SECTION_CHANGED -> "; request a new permit";
+            case KIND_UNCONFIRMED -> "; set its kind in the import overlay";
             case UNDELIVERABLE -> "; restore the station's link first";
             case ALREADY_IN_POSITION, PERMIT_USED -> "";
         };

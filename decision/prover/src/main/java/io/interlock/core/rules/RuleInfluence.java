@@ -93,6 +93,10 @@ final class RuleInfluence {
                                 ? movement.isConnecting()
                                 : movement.isClose() || isInZone(device, ZoneKind.ISOLATION));
             case EARTH_BOUNDARY_LOAD -> false;
+            case TAGGED ->
+                movement.isEarthing()
+                        ? !permit.isClose()
+                        : whatIf.getState().hasHolds() && changesPaths(View.CONDUCTING);
             case ENERGIZE_EARTHED -> movement.isClose() || isInZone(device, ZoneKind.EVIDENT_VOLTAGE);
             case UNSYNCHRONIZED_PARALLEL ->
                 movement.isClose() ? changesPaths(View.CONDUCTING) : isInZone(device, ZoneKind.SYNCHRONISM);

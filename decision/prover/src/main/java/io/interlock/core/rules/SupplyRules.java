@@ -8,13 +8,11 @@ import static io.interlock.core.topology.Features.LOAD;
 import static io.interlock.core.topology.Features.SOURCE;
 import static io.interlock.core.topology.Features.VOLTAGE;
 
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Frame;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.rules.condition.WitnessSearch;
-import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.View;
@@ -35,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class SupplyRules {
     private final WhatIf whatIf;
     private final Movement opening;
-    private final @Nullable Movement additionalCommand;
+    private final CommandSubsets subsets;
     private final Frame certain;
     private final Frame possible;
 
@@ -43,14 +41,14 @@ final class SupplyRules {
     SupplyRules(WhatIf whatIf, Movement opening, @Nullable Movement additionalCommand) {
         this.whatIf = whatIf;
         this.opening = opening;
-        this.additionalCommand = additionalCommand;
+        subsets = new CommandSubsets(whatIf.getState(), additionalCommand);
         ContractedGraph graph = whatIf.getGraph(View.CONDUCTING);
-        certain = new Frame(graph, point -> getState(point, false));
-        possible = new Frame(graph, point -> getState(point, true));
+        certain = new Frame(graph, point -> getState(point, Overlay.ALL_INACTIVE));
+        possible = new Frame(graph, point -> getState(point, Overlay.ALL_ACTIVE));
     }
 
     Condition createViolation(ReasonCode rule) {
-        if (whatIf.getState().getReading(opening.device()) != Reading.CLOSED
+        if (!subsets.canBeCertainlyClosed(opening.device())
                 || whatIf.areCertainlyConnected(View.CONDUCTING, opening.node1(), opening.node2())) {
             return Condition.of(false);
         }
@@ -70,23 +68,46 @@ final class SupplyRules {
         if (search.findWitness(interruption) == null) {
             return;
         }
+        listLoadNodes(far).forEach(node -> {
+            if (hasCustomer(node)
+                    && (whatIf.areCertainlyConnected(View.CONDUCTING, far, node)
+                            || search.isBudgetSpent()
+                            || search.findWitnessAssuming(
+                                            allOf(certain.connectsWithout(far, node, SOURCE), interruption),
+                                            Overlay.EMPTY)
+                                    != null)) {
+                interrupted.add(node);
+            }
+        });
+    }
+
+    /** Lists the load nodes that {@code far} reaches without a source, after some subset of the commands. */
+    private IntList listLoadNodes(int far) {
+        if (hasSource(far)) {
+            return IntList.of();
+        }
         Overlay unsupplied = certain.overlay()
                 .withFallback(
                         device -> PointState.of(!hasSource(whatIf.getModel().getNode1(device))
                                 && !hasSource(whatIf.getModel().getNode2(device))));
-        NodeSearch.inView(whatIf, View.CONDUCTING, unsupplied, IntList.of(far))
-                .listNodes()
-                .forEach(node -> {
-                    if ((whatIf.getState().getNodeFeatures(node) & LOAD) != 0
-                            && (whatIf.areCertainlyConnected(View.CONDUCTING, far, node)
-                                    || search.isBudgetSpent()
-                                    || search.findWitnessAssuming(
-                                                    allOf(certain.connectsWithout(far, node, SOURCE), interruption),
-                                                    Overlay.EMPTY)
-                                            != null)) {
-                        interrupted.add(node);
-                    }
-                });
+        IntList nodes = NodeSearch.inView(whatIf, View.CONDUCTING, unsupplied, IntList.of(far))
+                .listNodes();
+        nodes.removeIf(node -> (whatIf.getState().getNodeFeatures(node) & LOAD) == 0);
+        return nodes;
+    }
+
+    private Condition reachesCustomer(int far) {
+        IntList nodes = listLoadNodes(far);
+        return nodes.intStream().allMatch(this::hasCustomer)
+                ? certain.reaches(far, LOAD)
+                : anyOf(nodes.intStream()
+                        .filter(this::hasCustomer)
+                        .mapToObj(node -> certain.connects(far, node))
+                        .toArray(Condition[]::new));
+    }
+
+    private boolean hasCustomer(int node) {
+        return !whatIf.getModel().getNodeCustomers(node).isEmpty();
     }
 
     private boolean hasSource(int node) {
@@ -98,7 +119,7 @@ final class SupplyRules {
                 anyOf(certain.reaches(near, VOLTAGE), certain.reaches(far, LIVE_SENSOR)),
                 possible.reaches(near, SOURCE));
         Condition losesSensor = allOf(not(possible.reaches(far, LIVE_SENSOR)), certain.reaches(near, LIVE_SENSOR));
-        return allOf(certain.reaches(far, LOAD), not(possible.reaches(far, SOURCE)), anyOf(losesSource, losesSensor));
+        return allOf(reachesCustomer(far), not(possible.reaches(far, SOURCE)), anyOf(losesSource, losesSensor));
     }
 
     private Condition splitsNetwork() {
@@ -118,22 +139,7 @@ final class SupplyRules {
     }
 
     /** Returns the state of {@code point} after the opening, or UNCERTAIN if the subset of commands selects it. */
-    private PointState getState(int point, boolean unknownIsActive) {
-        if (point == opening.device()) {
-            return PointState.INACTIVE;
-        }
-        Reading reading = whatIf.getState().getReading(point);
-        boolean canBeActive = reading.isUnknown() ? unknownIsActive : reading.isActive();
-        // An unknown device that an outstanding command closes violates at least as much closed as it does unknown.
-        boolean canBeInactive = reading == Reading.OPEN;
-        for (OutstandingCommand outstanding : whatIf.getState().getOutstanding(point)) {
-            canBeActive |= outstanding.command().isClose();
-            canBeInactive |= !outstanding.command().isClose();
-        }
-        if (additionalCommand != null && additionalCommand.device() == point) {
-            canBeActive |= additionalCommand.isClose();
-            canBeInactive |= !additionalCommand.isClose();
-        }
-        return canBeActive && canBeInactive ? PointState.UNCERTAIN : PointState.of(canBeActive);
+    private PointState getState(int point, Overlay unknowns) {
+        return point == opening.device() ? PointState.INACTIVE : subsets.getState(point, Overlay.EMPTY, unknowns);
     }
 }

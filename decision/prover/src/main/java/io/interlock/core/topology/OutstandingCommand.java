@@ -5,7 +5,28 @@ import io.interlock.core.kernel.network.Command;
 /**
  * The command of an outstanding permit. Its device may have moved or not.
  *
- * @param unprotected the command can no longer be under way, so it conflicts with nothing; its device stays uncertain
+ * @param checkVersion the network version of the permit's last check, which selects its {@link RetainedReadings}
+ * @param windowEndMs the log time at which the operating window of a dispatched command ends
  */
 public record OutstandingCommand(
-        String permitId, String holder, Command command, boolean dispatched, boolean unprotected) {}
+        String permitId, String holder, Command command, Phase phase, long checkVersion, long windowEndMs) {
+    /** The {@code checkVersion} of a permit that retains no reading. */
+    public static final long NO_RETENTION = Long.MAX_VALUE;
+
+    /** Selects how a permit conflicts with a new command. */
+    public enum Phase {
+        ISSUED,
+        DISPATCHED,
+        /** Dispatched, and past its operating window. */
+        OVERDUE
+    }
+
+    /** Returns an ISSUED permit that retains no reading. */
+    public static OutstandingCommand ofIssued(String permitId, String holder, Command command) {
+        return new OutstandingCommand(permitId, holder, command, Phase.ISSUED, NO_RETENTION, 0);
+    }
+
+    public boolean isDispatched() {
+        return phase != Phase.ISSUED;
+    }
+}

@@ -17,8 +17,8 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything about the network that a verdict depends on: readings, outstanding commands, portable earths and sensors
- * out of service.
+ * Everything about the network that a verdict depends on: readings, outstanding commands, holds, portable earths and
+ * sensors out of service.
  *
  * <p>An update costs O(1): it only invalidates caches, which reads refill and on which no result
  * depends. An instance is therefore not thread-safe even for reading; give each thread its own {@link #copy}.
@@ -34,6 +34,9 @@ public final class TopologyState {
     private final BitSet outOfServiceSensors;
     private final Int2ObjectOpenHashMap<List<OutstandingCommand>> outstandingByDevice;
     private final Int2ObjectOpenHashMap<List<String>> portableEarthsByNode;
+
+    private final Int2ObjectOpenHashMap<List<Hold>> holdsBySection;
+    private final RetainedReadings retainedReadings;
 
     private final byte[] pointStates;
     private final BitSet travelingDevices;
@@ -61,6 +64,8 @@ public final class TopologyState {
         travelingDevices = new BitSet();
         outstandingByDevice = new Int2ObjectOpenHashMap<>();
         portableEarthsByNode = new Int2ObjectOpenHashMap<>();
+        holdsBySection = new Int2ObjectOpenHashMap<>();
+        retainedReadings = new RetainedReadings();
         pointStates = new byte[readings.length];
         Arrays.fill(pointStates, (byte) PointState.UNCERTAIN.ordinal());
         nodeFeatures = Features.computeStaticFeatures(model);
@@ -86,6 +91,8 @@ public final class TopologyState {
         outOfServiceSensors = (BitSet) original.outOfServiceSensors.clone();
         outstandingByDevice = original.outstandingByDevice.clone();
         portableEarthsByNode = original.portableEarthsByNode.clone();
+        holdsBySection = original.holdsBySection.clone();
+        retainedReadings = new RetainedReadings(original.retainedReadings);
         pointStates = original.pointStates.clone();
         travelingDevices = (BitSet) original.travelingDevices.clone();
         reportedEarthCount = original.reportedEarthCount;
@@ -122,6 +129,11 @@ public final class TopologyState {
         updatePointState(point);
     }
 
+    /** Returns the table that the owner of this state updates with each {@link #setReading} from the field. */
+    public RetainedReadings getRetainedReadings() {
+        return retainedReadings;
+    }
+
     public boolean isUnknownDisconnector(int point) {
         return getReading(point).isUnknown()
                 && model.isSwitch(point)
@@ -149,6 +161,15 @@ public final class TopologyState {
     /** Returns the devices that have an outstanding command, in ascending order. */
     public int[] listOutstandingDevices() {
         return outstandingByDevice.keySet().intStream().sorted().toArray();
+    }
+
+    /** Returns all outstanding commands, ordered by device and permit id. */
+    public List<OutstandingCommand> listOutstanding() {
+        List<OutstandingCommand> commands = new ArrayList<>();
+        for (int device : listOutstandingDevices()) {
+            commands.addAll(getOutstanding(device));
+        }
+        return commands;
     }
 
     /** Adds {@code outstanding}, or replaces the entry with its permit id. */
@@ -187,6 +208,18 @@ public final class TopologyState {
         earthIds.remove(earthId);
         storeList(portableEarthsByNode, node, earthIds);
         updateNodeFeatures(node);
+    }
+
+    public boolean hasHolds() {
+        return !holdsBySection.isEmpty();
+    }
+
+    public List<Hold> getHolds(int section) {
+        return holdsBySection.getOrDefault(section, List.of());
+    }
+
+    public void setHolds(int section, List<Hold> holds) {
+        storeList(holdsBySection, section, holds);
     }
 
     public boolean isOutOfService(int sensor) {

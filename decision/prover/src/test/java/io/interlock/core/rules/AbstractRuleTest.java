@@ -19,8 +19,8 @@ import static io.interlock.core.kernel.rules.ReasonCode.UNSYNCHRONIZED_PARALLEL;
 import static io.interlock.core.kernel.rules.ReasonCode.VOLTAGE_PRESENT;
 import static io.interlock.core.model.Position.CLOSED;
 import static io.interlock.core.model.Position.OPEN;
-import static io.interlock.core.rules.oracle.TestCommand.closeDevice;
-import static io.interlock.core.rules.oracle.TestCommand.openDevice;
+import static io.interlock.oracle.TestCommand.closeDevice;
+import static io.interlock.oracle.TestCommand.openDevice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.kernel.network.Reading;
@@ -28,7 +28,8 @@ import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.rules.oracle.Scenario;
-import io.interlock.core.rules.oracle.TestCommand;
+import io.interlock.core.topology.OutstandingCommand.Phase;
+import io.interlock.oracle.TestCommand;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -83,7 +84,7 @@ abstract class AbstractRuleTest {
     @Test
     void protectsAPermitThatABadReadingMadePossiblyUnsafe() {
         scenario = ExampleNetworks.createTappedLine()
-                .addPermit(closeDevice("E"))
+                .addPermit(closeDevice("E"), Phase.DISPATCHED)
                 .setMode(ENERGIZE_EARTHED, RuleMode.DO_NOT_CHECK);
         scenario.setReading("Q1", Reading.STALE)
                 .setReading("V", Reading.STALE)

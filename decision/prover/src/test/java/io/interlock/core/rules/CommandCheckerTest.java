@@ -1,7 +1,7 @@
 package io.interlock.core.rules;
 
-import static io.interlock.core.rules.oracle.TestCommand.closeDevice;
-import static io.interlock.core.rules.oracle.TestCommand.openDevice;
+import static io.interlock.oracle.TestCommand.closeDevice;
+import static io.interlock.oracle.TestCommand.openDevice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,9 +16,9 @@ import io.interlock.core.rules.Reason.Conflict;
 import io.interlock.core.rules.Reason.PathElement;
 import io.interlock.core.rules.Reason.UnknownDevice;
 import io.interlock.core.rules.oracle.Scenario;
-import io.interlock.core.rules.oracle.TestCommand;
 import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.OutstandingCommand;
+import io.interlock.core.topology.OutstandingCommand.Phase;
+import io.interlock.oracle.TestCommand;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -109,18 +109,15 @@ class CommandCheckerTest {
     void exemptsOnlyAnOpeningFromTheReservationOfADispatchedCommand() {
         scenario.setReading("B1", Reading.STALE).addPermit(closeDevice("B1"));
         assertCodes(openDevice("B1"), ReasonCode.DEVICE_RESERVED);
-        scenario.getState()
-                .putOutstanding(new OutstandingCommand("P-B1", "alice", toCommand(closeDevice("B1")), true, false));
+        scenario.addPermit(closeDevice("B1"), Phase.DISPATCHED);
         assertCodes(openDevice("B1"));
         assertCodes(closeDevice("B1"), ReasonCode.DEVICE_RESERVED);
     }
 
     @Test
-    void doesNotProtectAnUnprotectedCommandButKeepsItsDeviceUncertain() {
-        scenario = ExampleNetworks.createTie(null);
-        scenario.getState()
-                .putOutstanding(new OutstandingCommand("P-B1", "alice", toCommand(closeDevice("B1")), true, true));
-        assertCodes(closeDevice("B2"), ReasonCode.UNSYNCHRONIZED_PARALLEL);
+    void protectsAnOverdueCommandFromAClose() {
+        scenario = ExampleNetworks.createTie(null).addPermit(closeDevice("B1"), Phase.OVERDUE);
+        assertCodes(closeDevice("B2"), ReasonCode.UNSYNCHRONIZED_PARALLEL, ReasonCode.PERMIT_CONFLICT);
     }
 
     @Test
@@ -168,16 +165,13 @@ class CommandCheckerTest {
 
     @Test
     void findsAHeldSectionThatTwoCommandsWouldEnergizeTogether() {
-        int[] heldSections = {scenario.getModel().getNodeSection(getNode("B.end"))};
+        int section = scenario.getModel().getNodeSection(getNode("B.end"));
         Command command = toCommand(closeDevice("B1"));
-        assertThat(scenario.createChecker().findEnergizedSections(command, heldSections))
-                .isEmpty();
+        assertThat(scenario.createChecker().violatesHold(command, section)).isFalse();
         scenario.addPermit(closeDevice("Q1"));
-        assertThat(scenario.createChecker().findEnergizedSections(command, heldSections))
-                .isEqualTo(heldSections);
+        assertThat(scenario.createChecker().violatesHold(command, section)).isTrue();
         scenario.setReading("V", Reading.LIVE);
-        assertThat(scenario.createChecker().findEnergizedSections(command, heldSections))
-                .isEqualTo(heldSections);
+        assertThat(scenario.createChecker().violatesHold(command, section)).isTrue();
     }
 
     @Test
@@ -204,7 +198,7 @@ class CommandCheckerTest {
     }
 
     private Command toCommand(TestCommand command) {
-        return command.toCommand(scenario.getModel());
+        return Scenario.toCommand(command, scenario.getModel());
     }
 
     private int getNode(String id) {

@@ -4,20 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.rules.oracle.Oracle;
 import io.interlock.core.rules.oracle.RandomScenario;
 import io.interlock.core.rules.oracle.Scenario;
-import io.interlock.core.rules.oracle.TestCommand;
 import io.interlock.core.topology.Certainty;
+import io.interlock.core.topology.Color;
 import io.interlock.core.topology.ColorChange;
 import io.interlock.core.topology.Coloring;
+import io.interlock.core.topology.SectionColor;
 import io.interlock.core.topology.TopologyState;
+import io.interlock.oracle.Oracle;
+import io.interlock.oracle.OracleCode;
+import io.interlock.oracle.OracleColor;
+import io.interlock.oracle.OracleColoring;
+import io.interlock.oracle.TestCommand;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,11 +47,13 @@ class EvaluatorPropertyTest {
         Map<ReasonCode, Integer> codeCounts = new ConcurrentHashMap<>();
         forEachCase(SEED_COUNT, testCase -> {
             Set<ReasonCode> codes = getCodes(testCase.verdict());
-            assertThat(codes).isEqualTo(testCase.oracle().checkCommand(testCase.command()));
+            assertThat(codes).isEqualTo(testCase.scenario().getExpectedCodes(testCase.command()));
             codes.forEach(code -> codeCounts.merge(code, 1, Integer::sum));
         });
         System.out.println(SEED_COUNT * COMMANDS_PER_SEED + " cases: " + codeCounts);
-        assertThat(codeCounts.keySet()).containsAll(ReasonCode.RULES).contains(ReasonCode.PERMIT_CONFLICT);
+        assertThat(codeCounts.keySet())
+                .containsAll(ReasonCode.RULES)
+                .contains(ReasonCode.PERMIT_CONFLICT, ReasonCode.TAGGED);
         assertThat(codeCounts.values()).allMatch(count -> count >= 100);
     }
 
@@ -55,7 +64,7 @@ class EvaluatorPropertyTest {
                 LongStream.range(0, SEED_COUNT / 10),
                 4,
                 testCase -> assertThat(getCodes(testCase.verdict()))
-                        .isEqualTo(testCase.oracle().checkCommand(testCase.command())));
+                        .isEqualTo(testCase.scenario().getExpectedCodes(testCase.command())));
     }
 
     @Test
@@ -63,19 +72,61 @@ class EvaluatorPropertyTest {
         forEachCase(SEED_COUNT / 5, testCase -> {
             Scenario scenario = testCase.scenario();
             Verdict bounded = new CommandChecker(scenario.getState(), scenario.getModes(), ReadingAges.UNAVAILABLE, 0)
-                    .checkCommand(testCase.command().toCommand(testCase.getModel()));
-            assertThat(getCodes(bounded)).containsAll(testCase.oracle().checkCommand(testCase.command()));
+                    .checkCommand(Scenario.toCommand(testCase.command(), testCase.getModel()));
+            Set<ReasonCode> expected = scenario.getExpectedCodes(testCase.command());
+            // An undecided conflict with an ISSUED permit may preempt it, and an undecided opening rule may only warn.
+            if (listPreemptedIds(bounded)
+                    .containsAll(listPermitIds(testCase.oracle().findBlockingPermits(testCase.command())))) {
+                expected.remove(ReasonCode.PERMIT_CONFLICT);
+            }
+            if (bounded.notes().stream().anyMatch(note -> note.startsWith("Warning"))) {
+                expected.remove(ReasonCode.BYPASS_REMOVAL);
+            }
+            assertThat(getCodes(bounded)).containsAll(expected);
         });
     }
 
-    /** In this network, a command that a locked rule refuses also has a conflict that is costly to prove. */
     @Test
-    void reportsACostlyConflictBesideALockedRule() {
-        forEachCase(
-                LongStream.of(40_867),
-                1,
-                testCase -> assertThat(getCodes(testCase.verdict()))
-                        .isEqualTo(testCase.oracle().checkCommand(testCase.command())));
+    void preemptsAndWarnsExactlyAsTheOracle() {
+        LongAdder preemptionCount = new LongAdder();
+        LongAdder warningCount = new LongAdder();
+        forEachCase(SEED_COUNT, testCase -> {
+            Verdict verdict = testCase.verdict();
+            if (verdict.reasons().stream().noneMatch(reason -> reason.mode() == RuleMode.LOCKED)) {
+                assertThat(listPreemptedIds(verdict))
+                        .containsExactlyInAnyOrderElementsOf(
+                                listPermitIds(testCase.oracle().findPreemptedPermits(testCase.command())));
+                preemptionCount.add(verdict.preemptions().size());
+            }
+            if (verdict.reasons().isEmpty() && testCase.scenario().getModes().equals(RuleModes.DEFAULTS)) {
+                List<String> disconnectors = testCase.oracle().findLoadedDisconnectors(testCase.command());
+                assertThat(verdict.notes())
+                        .filteredOn(note -> note.startsWith("Warning"))
+                        .zipSatisfy(
+                                disconnectors,
+                                (note, device) -> assertThat(note).contains(device));
+                warningCount.add(disconnectors.size());
+            }
+        });
+        assertThat(List.of(preemptionCount.sum(), warningCount.sum())).allMatch(count -> count >= 20);
+    }
+
+    @Test
+    void acceptsTheHoldsAndPortableEarthsOfTheOracle() {
+        forEachCase(SEED_COUNT / 20, testCase -> {
+            GridModel model = testCase.getModel();
+            CommandChecker checker = testCase.scenario().createChecker();
+            for (int node = 0; node < model.getNodes().size(); node++) {
+                String id = model.getNodes().getId(node);
+                assertThat(checker.findHoldViolator(model.getNodeSection(node)) == null)
+                        .as("hold at %s", id)
+                        .isEqualTo(testCase.oracle().findHoldViolators(id).isEmpty());
+                assertThat(checker.checkPortableEarth(node))
+                        .as("portable earth at %s", id)
+                        .map(reason -> OracleCode.valueOf(reason.code().name()))
+                        .containsExactlyInAnyOrderElementsOf(testCase.oracle().checkPortableEarth(id));
+            }
+        });
     }
 
     @Test
@@ -94,7 +145,9 @@ class EvaluatorPropertyTest {
                                 .flatMap(section ->
                                         model.getSectionNodes(section).intStream())
                                 .mapToObj(model.getNodes()::getId))
-                        .containsExactlyInAnyOrderElementsOf(testCase.oracle().findAffectedNodes(testCase.command()));
+                        .containsExactlyInAnyOrderElementsOf(
+                                new OracleColoring(testCase.scenario().getOracleState())
+                                        .findAffectedNodes(testCase.command()));
             }
         });
     }
@@ -103,10 +156,11 @@ class EvaluatorPropertyTest {
     void computesTheColorsOfTheOracle() {
         forEachCase(SEED_COUNT / 5, testCase -> {
             GridModel model = testCase.getModel();
-            Oracle oracle = testCase.oracle();
+            OracleColoring oracle = new OracleColoring(testCase.scenario().getOracleState());
             Coloring coloring = Coloring.colorGrid(testCase.scenario().getState());
             for (int section = 0; section < model.getSectionCount(); section++) {
-                assertThat(coloring.getColor(section)).isEqualTo(oracle.getColor(model.getSectionId(section)));
+                assertThat(coloring.getColor(section))
+                        .isEqualTo(convertColor(oracle.getColor(model.getSectionId(section))));
             }
             if (getCodes(testCase.verdict()).contains(ReasonCode.ALREADY_IN_POSITION)
                     || getCodes(testCase.verdict()).contains(ReasonCode.DEVICE_RESERVED)) {
@@ -116,13 +170,13 @@ class EvaluatorPropertyTest {
                     .mapToObj(section -> new ColorChange(
                             model.getSectionId(section),
                             model.describeSection(section),
-                            oracle.getColorBefore(testCase.command(), model.getSectionId(section)),
-                            oracle.getColorAfter(testCase.command(), model.getSectionId(section))))
+                            convertColor(oracle.getColorBefore(testCase.command(), model.getSectionId(section))),
+                            convertColor(oracle.getColorAfter(testCase.command(), model.getSectionId(section)))))
                     .filter(change -> !change.before().equals(change.after()))
                     .toList();
             assertThat(testCase.scenario()
                             .createChecker()
-                            .previewCommand(testCase.command().toCommand(model))
+                            .previewCommand(Scenario.toCommand(testCase.command(), model))
                             .colorChanges())
                     .isEqualTo(expected);
         });
@@ -137,10 +191,16 @@ class EvaluatorPropertyTest {
                 original.getOutstanding(point).forEach(rebuilt::putOutstanding);
                 rebuilt.setReading(point, original.getReading(point));
             }
+            original.getRetainedReadings().listEntries(0).reversed().forEach(rebuilt.getRetainedReadings()::addEntry);
+            IntStream.range(0, testCase.getModel().getNodes().size()).forEach(node -> {
+                int section = testCase.getModel().getNodeSection(node);
+                rebuilt.setHolds(section, original.getHolds(section));
+                original.getPortableEarths(node).forEach(earth -> rebuilt.addPortableEarth(node, earth));
+            });
             for (TopologyState state : List.of(rebuilt, original.copy())) {
                 CommandChecker checker =
                         new CommandChecker(state, testCase.scenario().getModes(), ReadingAges.UNAVAILABLE);
-                assertThat(checker.checkCommand(testCase.command().toCommand(testCase.getModel())))
+                assertThat(checker.checkCommand(Scenario.toCommand(testCase.command(), testCase.getModel())))
                         .isEqualTo(testCase.verdict());
             }
         });
@@ -158,11 +218,13 @@ class EvaluatorPropertyTest {
                                     .node()))
                     .hasSameElementsAs(oracle.findInterruptedNodes(testCase.command()));
         }
-        if (code.isRule() && !code.isSupplyRule() && code != ReasonCode.UNDEFINED_AREA) {
+        if (code.isRule() && !code.isOpeningRule() && code != ReasonCode.UNDEFINED_AREA) {
             assertThat(reason.certainty() == Certainty.CERTAIN)
                     .as("%s", reason)
-                    .isEqualTo(oracle.isViolationCertain(testCase.command(), code));
-            assertThat(reason.dependsOnUnknown() || oracle.isViolationIndependentOfUnknowns(testCase.command(), code))
+                    .isEqualTo(oracle.isViolationCertain(testCase.command(), OracleCode.valueOf(code.name())));
+            assertThat(reason.dependsOnUnknown()
+                            || oracle.isViolationIndependentOfUnknowns(
+                                    testCase.command(), OracleCode.valueOf(code.name())))
                     .as("%s", reason)
                     .isTrue();
             assertThat(reason.path()).as("%s", reason).isNotEmpty();
@@ -176,6 +238,11 @@ class EvaluatorPropertyTest {
         return verdict.reasons().stream().map(Reason::code).collect(Collectors.toSet());
     }
 
+    private static SectionColor convertColor(OracleColor color) {
+        return new SectionColor(
+                Color.valueOf(color.name()), color.isCertain() ? Certainty.CERTAIN : Certainty.POSSIBLE);
+    }
+
     private static void forEachCase(long seedCount, Consumer<Case> check) {
         forEachCase(LongStream.range(0, seedCount), 1, check);
     }
@@ -184,7 +251,7 @@ class EvaluatorPropertyTest {
         seeds.parallel().forEach(seed -> {
             RandomScenario generator = new RandomScenario(seed, scale);
             Scenario scenario = generator.getScenario();
-            Oracle oracle = new Oracle(scenario);
+            Oracle oracle = new Oracle(scenario.getOracleState());
             for (int step = 0; step < COMMANDS_PER_SEED; step++) {
                 TestCommand command = generator.generateCommand();
                 try {
@@ -197,5 +264,13 @@ class EvaluatorPropertyTest {
                 }
             }
         });
+    }
+
+    private static List<String> listPreemptedIds(Verdict verdict) {
+        return verdict.preemptions().stream().map(Verdict.Preemption::permitId).toList();
+    }
+
+    private static List<String> listPermitIds(List<TestCommand> commands) {
+        return commands.stream().map(command -> "P-" + command.device()).toList();
     }
 }

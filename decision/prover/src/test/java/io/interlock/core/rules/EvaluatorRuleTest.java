@@ -2,7 +2,7 @@ package io.interlock.core.rules;
 
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.rules.oracle.Scenario;
-import io.interlock.core.rules.oracle.TestCommand;
+import io.interlock.oracle.TestCommand;
 import java.util.Set;
 import java.util.stream.Collectors;
 

@@ -11,6 +11,7 @@ import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.rules.condition.WitnessSearch;
 import io.interlock.core.rules.oracle.RandomScenario;
 import io.interlock.core.topology.OutstandingCommand;
+import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.search.WhatIf;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -43,7 +44,7 @@ class InfluenceTest {
         long gainCount = 0;
         for (int permitDevice = 0; permitDevice < switchCount; permitDevice++) {
             Command permit = new Command(permitDevice, random.nextInt(3) == 0 ? Action.OPEN : Action.CLOSE, false);
-            state.putOutstanding(new OutstandingCommand("P", "alice", permit, false, false));
+            state.putOutstanding(OutstandingCommand.ofIssued("P", "alice", permit));
             for (int device = 0; device < switchCount; device++) {
                 Reading reading = state.getReading(device);
                 Movement movement = Movement.of(
@@ -64,16 +65,16 @@ class InfluenceTest {
         whatIf.getPathSearch().countSteps(1_000);
         RuleInfluence influence = new RuleInfluence(whatIf, movement);
         WitnessSearch search = new WitnessSearch(whatIf, UNLIMITED_STEPS, UNLIMITED_STEPS);
-        HazardRules moved = HazardRules.ofPermit(whatIf, permit, movement, true);
-        HazardRules unmoved = HazardRules.ofPermit(whatIf, permit, movement, false);
+        HazardRules moved = HazardRules.ofPermit(whatIf, permit, movement, true, Overlay.EMPTY);
+        HazardRules unmoved = HazardRules.ofPermit(whatIf, permit, movement, false, Overlay.EMPTY);
         int gainCount = 0;
         for (ReasonCode rule : ApplicableRules.listRules(permit)) {
-            if (rule.isSupplyRule() || rule == ReasonCode.UNDEFINED_AREA) {
+            if (rule.isOpeningRule() || rule == ReasonCode.UNDEFINED_AREA) {
                 continue;
             }
             Condition wasSafe =
                     Condition.not(Condition.anyOf(unmoved.listViolations(rule).toArray(Condition[]::new)));
-            for (int device : moved.listEndangeredDevices(rule)) {
+            for (int device : moved.listTargets(rule)) {
                 if (search.findWitness(Condition.allOf(moved.createViolation(rule, device), wasSafe)) != null) {
                     gainCount++;
                     assertThat(IntList.of(Influence.findPermitDevices(whatIf, movement, true))

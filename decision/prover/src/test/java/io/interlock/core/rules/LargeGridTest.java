@@ -1,7 +1,7 @@
 package io.interlock.core.rules;
 
-import static io.interlock.core.rules.oracle.TestCommand.closeDevice;
-import static io.interlock.core.rules.oracle.TestCommand.openDevice;
+import static io.interlock.oracle.TestCommand.closeDevice;
+import static io.interlock.oracle.TestCommand.openDevice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.generator.GridGenerator;
@@ -12,9 +12,10 @@ import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.oracle.Scenario;
-import io.interlock.core.rules.oracle.TestCommand;
 import io.interlock.core.topology.OutstandingCommand;
+import io.interlock.core.topology.OutstandingCommand.Phase;
 import io.interlock.core.topology.TopologyState;
+import io.interlock.oracle.TestCommand;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -49,11 +50,11 @@ class LargeGridTest {
     @Test
     void provesThatAnOpeningInASilentGridCanEndTheSynchronismThatACloseNeeds() {
         silenceStations(100);
-        scenario.addPermit(closeDevice("S2.132.L2.Q0"));
+        scenario.addPermit(closeDevice("S2.132.L2.Q0"), Phase.DISPATCHED);
         assertThat(getReasons(openDevice(LINE_BREAKER))).singleElement().satisfies(reason -> {
             assertThat(reason.code()).isEqualTo(ReasonCode.PERMIT_CONFLICT);
             assertThat(reason.message()).contains("UNSYNCHRONIZED_PARALLEL");
-            assertThat(CommandChecker.isUndecided(reason)).isFalse();
+            assertThat(reason.undecided()).isFalse();
         });
     }
 
@@ -68,7 +69,7 @@ class LargeGridTest {
                 .limit(200)
                 .forEach(device -> assertThat(
                                 getReasons(openDevice(model.getPoints().getId(device))))
-                        .noneMatch(CommandChecker::isUndecided));
+                        .noneMatch(Reason::undecided));
     }
 
     /** No search can finish in 100 steps, and the silent area is too large for the first exploration. */
@@ -78,7 +79,7 @@ class LargeGridTest {
         silenceStations(50);
         CommandChecker checker = new CommandChecker(state, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE, 100);
 
-        assertThat(checker.checkCommand(openDevice("S404.132.BC.Q0").toCommand(model))
+        assertThat(checker.checkCommand(Scenario.toCommand(openDevice("S404.132.BC.Q0"), model))
                         .reasons())
                 .isEmpty();
     }
@@ -124,14 +125,16 @@ class LargeGridTest {
 
     private void issueIfPermitted(Command command, Verdict verdict) {
         if (verdict.reasons().isEmpty()) {
-            state.putOutstanding(new OutstandingCommand("P", "alice", command, false, false));
+            state.putOutstanding(
+                    new OutstandingCommand("P", "alice", command, Phase.DISPATCHED, scenario.getVersion(), 0));
         }
     }
 
     private void silenceStations(int percentage) {
         for (int station = 0; station < model.getStations().size(); station++) {
             if (random.nextInt(100) < percentage) {
-                model.getStationPoints(station).forEach(point -> state.setReading(point, Reading.STALE));
+                model.getStationPoints(station)
+                        .forEach(point -> scenario.setReading(model.getPoints().getId(point), Reading.STALE));
             }
         }
     }

@@ -9,9 +9,9 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.rules.oracle.Scenario;
-import io.interlock.core.rules.oracle.TestCommand;
 import io.interlock.core.topology.search.LocalColoring;
 import io.interlock.core.topology.search.WhatIf;
+import io.interlock.oracle.TestCommand;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +56,7 @@ class ColoringTest {
                         builder.addLoad("D", "n600").addSensor("V", "n600").buildDefinition())
                 .setReading("V", Reading.LIVE);
         Preview preview = scenario.createChecker()
-                .previewCommand(TestCommand.openDevice("B0").toCommand(scenario.getModel()));
+                .previewCommand(Scenario.toCommand(TestCommand.openDevice("B0"), scenario.getModel()));
         assertThat(preview.loadsLost()).containsExactly("D");
         assertThat(preview.colorChanges())
                 .hasSize(600)

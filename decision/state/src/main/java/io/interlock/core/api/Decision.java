@@ -1,5 +1,6 @@
 package io.interlock.core.api;
 
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.Action;
 import io.interlock.core.rules.Reason;
 import java.util.List;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param notes facts that affected the decision without refusing it, such as an override or a sensor out of service
  * @param wallTimeMs the leader's wall clock in Unix milliseconds; a label that no rule reads
  * @param permitId the permit that was issued, or that a dispatch named
+ * @param preemptedPermits the ids of the ISSUED permits that this opening voided
+ * @param evaluatorVersion identifies the rules that were applied; null at format level 1, which does not log it
  */
 public record Decision(
         String decisionId,
@@ -29,7 +32,9 @@ public record Decision(
         String device,
         Action action,
         boolean synchronize,
-        @Nullable String permitId)
+        @Nullable String permitId,
+        @SinceLevel(2) List<String> preemptedPermits,
+        @SinceLevel(value = 2, omittable = true) @Nullable Integer evaluatorVersion)
         implements Resource {
     /** Returns this decision as the answer to a retry. */
     public Decision markReplayed() {
@@ -48,6 +53,8 @@ public record Decision(
                 device,
                 action,
                 synchronize,
-                permitId);
+                permitId,
+                preemptedPermits,
+                evaluatorVersion);
     }
 }

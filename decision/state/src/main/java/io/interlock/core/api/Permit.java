@@ -1,5 +1,6 @@
 package io.interlock.core.api;
 
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.Action;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiresAtLogTimeMs the log time at which the permit expires unless it was dispatched
  * @param detail the cause of the current state, or empty
  * @param attestations the signatures on the release of an IN_DOUBT permit
+ * @param preemptedBy the opening that voided this permit, or null
  */
 public record Permit(
         String id,
@@ -27,18 +29,34 @@ public record Permit(
         long issuedAtWallTimeMs,
         long expiresAtLogTimeMs,
         String detail,
-        List<Attestation> attestations)
+        List<Attestation> attestations,
+        @SinceLevel(2) @Nullable Preemption preemptedBy)
         implements Resource {
     public static final long LIFETIME_MS = 30_000;
 
     /** A user's statement that the device's drive is disabled. */
     public record Attestation(String user, String justification) {}
 
+    /** The decision that permitted {@code user} to open {@code device}. */
+    public record Preemption(String user, String device, String decisionId) {}
+
+    public Permit markPreempted(Preemption preemption, String newDetail) {
+        return createCopy(PermitState.VOIDED, newDetail, attestations, preemption);
+    }
+
     public Permit withState(PermitState newState, String newDetail) {
         return withState(newState, newDetail, attestations);
     }
 
     public Permit withState(PermitState newState, String newDetail, List<Attestation> newAttestations) {
+        return createCopy(newState, newDetail, newAttestations, preemptedBy);
+    }
+
+    private Permit createCopy(
+            PermitState newState,
+            String newDetail,
+            List<Attestation> newAttestations,
+            @Nullable Preemption preemption) {
         return new Permit(
                 id,
                 newState,
@@ -53,6 +71,7 @@ public record Permit(
                 issuedAtWallTimeMs,
                 expiresAtLogTimeMs,
                 newDetail,
-                newAttestations);
+                newAttestations,
+                preemption);
     }
 }

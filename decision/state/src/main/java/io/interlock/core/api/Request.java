@@ -94,6 +94,8 @@ public sealed interface Request {
     /**
      * Adds a tag. DO_NOT_OPERATE names a {@code device}; the other kinds name a section by either a {@code node} or a
      * {@code line}. Yields a {@link Tag}.
+     *
+     * @param alreadyApplied the user's statement that a crew has applied this PORTABLE_EARTH, which is then never refused
      */
     record AddTag(
             @Nullable String requestId,
@@ -101,8 +103,19 @@ public sealed interface Request {
             @Nullable String device,
             @Nullable String node,
             @Nullable String line,
-            String note)
-            implements Request {}
+            String note,
+            @SinceLevel(2) boolean alreadyApplied)
+            implements Request {
+        public AddTag(
+                @Nullable String requestId,
+                TagKind kind,
+                @Nullable String device,
+                @Nullable String node,
+                @Nullable String line,
+                String note) {
+            this(requestId, kind, device, node, line, note, false);
+        }
+    }
 
     /** Adds the user to the owners of a tag. Yields the {@link Tag}. */
     record JoinTag(@Nullable String requestId, String tagId) implements Request {}

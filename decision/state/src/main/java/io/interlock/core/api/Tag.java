@@ -1,5 +1,6 @@
 package io.interlock.core.api;
 
+import io.interlock.core.format.SinceLevel;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stations the station of the tagged device, or those of the tagged section
  * @param owners the users who must each remove it; empty once it is removed
+ * @param warning why earthing was refused where this portable earth was recorded as already applied, or null
  */
 public record Tag(
         String id,
@@ -19,7 +21,8 @@ public record Tag(
         List<String> stations,
         String note,
         long addedAtWallTimeMs,
-        List<String> owners)
+        List<String> owners,
+        @SinceLevel(2) @Nullable String warning)
         implements Resource {
     public Tag withOwner(String owner) {
         return withOwners(
@@ -31,6 +34,6 @@ public record Tag(
     }
 
     private Tag withOwners(List<String> newOwners) {
-        return new Tag(id, kind, device, node, line, stations, note, addedAtWallTimeMs, newOwners);
+        return new Tag(id, kind, device, node, line, stations, note, addedAtWallTimeMs, newOwners, warning);
     }
 }

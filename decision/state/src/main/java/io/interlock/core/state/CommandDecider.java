@@ -18,6 +18,7 @@ import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.rules.Reason;
@@ -52,6 +53,7 @@ final class CommandDecider {
     private final SafetyChecker checker;
     private final Function<Command, List<Reason>> precondition;
     private final List<String> notes = new ArrayList<>();
+    private final List<Permit> preemptedPermits = new ArrayList<>();
 
     /** Creates a decider for one decision. */
     CommandDecider(DecisionContext context) {
@@ -70,8 +72,11 @@ final class CommandDecider {
     WhatIfResult previewCommand(WhatIfRequest request) {
         Command command = resolveCommand(request.device(), request.action(), request.synchronize());
         RuleOverride override = findUsableOverride(request.overrideId(), command);
-        List<Reason> reasons =
-                applyOverride(checker.checkCommand(command), override == null ? List.of() : override.reasons());
+        Verdict verdict = checker.checkCommand(command);
+        List<Reason> reasons = applyOverride(verdict, override == null ? List.of() : override.reasons());
+        verdict.preemptions()
+                .forEach(preemption -> notes.add(
+                        "It would preempt " + describePermit(context.requirePermit(preemption.permitId())) + "."));
         Preview preview = checker.getRuleChecker().previewCommand(command);
         return new WhatIfResult(
                 reasons.isEmpty() ? Outcome.PERMITTED : Outcome.REFUSED,
@@ -106,6 +111,7 @@ final class CommandDecider {
             notes.add("Override %s was requested by %s and approved by %s: %s"
                     .formatted(override.id(), override.requestedBy(), override.approvedBy(), override.justification()));
         }
+        preemptPermits(user, command, verdict);
         Permit permit = new Permit(
                 context.createId(IdType.PERMIT),
                 PermitState.ISSUED,
@@ -120,7 +126,8 @@ final class CommandDecider {
                 context.wallTimeMs(),
                 context.logTimeMs() + Permit.LIFETIME_MS,
                 "",
-                List.of());
+                List.of(),
+                null);
         PermitRecord record = request.dispatch()
                 ? dispatchPermit(permit, command)
                 : new PermitRecord(permit, verdict.affectedSections(), overriddenReasons, null);
@@ -145,11 +152,14 @@ final class CommandDecider {
             return createAnswer(user, request, command, List.of(explainState(permit)), null);
         }
         List<Reason> reasons = new ArrayList<>(checkSectionVersions(tracked.record(), command));
-        reasons.addAll(
-                applyOverride(checker.recheckPermit(permit), tracked.record().overriddenReasons()));
+        Verdict verdict = checker.recheckPermit(permit);
+        reasons.addAll(applyOverride(verdict, tracked.record().overriddenReasons()));
         reasons.addAll(precondition.apply(command));
         if (reasons.isEmpty()) {
             reasons.addAll(checkDeliverability(command));
+        }
+        if (reasons.isEmpty()) {
+            preemptPermits(user, command, verdict);
         }
         PermitRecord record = reasons.isEmpty()
                 ? dispatchPermit(permit, command)
@@ -200,6 +210,7 @@ final class CommandDecider {
             notes.add("The " + model.describePoint(model.getPoints().requireIndex(sensor))
                     + " is out of service and was ignored.");
         }
+        notes.addAll(verdict.notes());
         if (overriddenReasons.isEmpty()) {
             return verdict.reasons();
         }
@@ -211,17 +222,40 @@ final class CommandDecider {
         return verdict.reasons();
     }
 
-    private List<Reason> checkSectionVersions(PermitRecord record, Command command) {
-        long checkedVersion = record.permit().networkVersion();
-        for (int section : record.affectedSections().toArray()) {
-            long sectionVersion = context.getTables().grid().getSectionVersion(section);
-            if (sectionVersion > checkedVersion) {
-                String cause = model.describeSection(section) + " changed at version " + sectionVersion
-                        + ", after the permit was checked at version " + checkedVersion;
-                return List.of(checker.createReason(ReasonCode.SECTION_CHANGED, command, cause));
-            }
+    private void preemptPermits(User user, Command opening, Verdict verdict) {
+        Permit.Preemption cause = new Permit.Preemption(
+                user.name(), model.getPoints().getId(opening.device()), context.createId(IdType.DECISION));
+        for (Verdict.Preemption preemption : verdict.preemptions()) {
+            Permit permit = context.requirePermit(preemption.permitId());
+            String effect = preemption.code() == ReasonCode.SECTION_CHANGED
+                    ? "an affected section had already changed"
+                    : "this command could then violate " + preemption.code();
+            preemptedPermits.add(permit.markPreempted(
+                    cause,
+                    "Preempted by %s, who opens %s (decision %s): %s."
+                            .formatted(
+                                    user.name(), model.describePoint(opening.device()), cause.decisionId(), effect)));
+            notes.add("It preempts " + describePermit(permit) + ".");
         }
-        return List.of();
+    }
+
+    private String describePermit(Permit permit) {
+        return "permit %s of %s on %s"
+                .formatted(
+                        permit.id(),
+                        permit.holder(),
+                        model.describePoint(model.getPoints().requireIndex(permit.device())));
+    }
+
+    private List<Reason> checkSectionVersions(PermitRecord record, Command command) {
+        int section = checker.findChangedSection(record);
+        if (section == IdIndex.ABSENT) {
+            return List.of();
+        }
+        String cause = model.describeSection(section) + " changed at version "
+                + context.getTables().grid().getSectionVersion(section) + ", after the permit was checked at version "
+                + record.permit().networkVersion();
+        return List.of(checker.createReason(ReasonCode.SECTION_CHANGED, command, cause));
     }
 
     private List<Reason> checkDeliverability(Command command) {
@@ -239,8 +273,10 @@ final class CommandDecider {
      */
     private PermitRecord dispatchPermit(Permit permit, Command command) {
         StationStream stream = getStream(command);
-        long deadlineBoundMs = stream.getAgeMs(context.logTimeMs()) + Delivery.WINDOW_MS;
-        long deadlineMs = requireNonNull(stream.watermark()).stationClockMs() + deadlineBoundMs;
+        long deadlineBoundMs = stream.getDeadlineErrorMs(context.logTimeMs()) + Delivery.WINDOW_MS;
+        long deadlineMs = requireNonNull(stream.watermark()).stationClockMs()
+                + stream.getAgeMs(context.logTimeMs())
+                + Delivery.WINDOW_MS;
         FieldCommand fieldCommand = new FieldCommand(
                 permit.id(),
                 state.getIncarnation(),
@@ -276,7 +312,10 @@ final class CommandDecider {
                 Reason.of(
                         ReasonCode.PERMIT_CANCELLED,
                         subject + " was cancelled" + Remedies.getClause(ReasonCode.PERMIT_CANCELLED) + ".");
-            case VOIDED -> Reason.of(ReasonCode.SECTION_CHANGED, subject + " was voided. " + permit.detail());
+            case VOIDED ->
+                Reason.of(
+                        permit.preemptedBy() == null ? ReasonCode.SECTION_CHANGED : ReasonCode.PERMIT_PREEMPTED,
+                        subject + " was voided. " + permit.detail());
             default -> Reason.of(ReasonCode.PERMIT_USED, subject + " was already used and is " + permit.state() + ".");
         };
     }
@@ -318,7 +357,10 @@ final class CommandDecider {
                 target.device(),
                 target.action(),
                 target.synchronize(),
-                permitId);
-        return new EntryContent.Answer(new Receipt(new Submission(user.name(), request), decision), record);
+                permitId,
+                preemptedPermits.stream().map(Permit::id).toList(),
+                SafetyChecker.EVALUATOR_VERSION);
+        return new EntryContent.Answer(
+                new Receipt(new Submission(user.name(), request), decision), record, List.copyOf(preemptedPermits));
     }
 }

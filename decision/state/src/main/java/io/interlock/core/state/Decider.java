@@ -51,10 +51,10 @@ public final class Decider {
     }
 
     /** Emits the first entry of the term. Log time may jump only here; see {@link EntryContent.NewTerm}. */
-    public void startTerm(long newLogTimeMs, long newWallTimeMs, boolean hasJumped) {
+    public void startTerm(long newLogTimeMs, long newWallTimeMs, EntryContent.NewTerm newTerm) {
         setTime(newLogTimeMs, newWallTimeMs);
         termStartMs = logTimeMs;
-        emitEntry(new EntryContent.NewTerm(hasJumped));
+        emitEntry(newTerm);
         if (state.isBootstrapped()) {
             state.getTables().stations().getStreams().forEach(stream -> unconfirmedGateways.addAll(stream.gateways()));
         }

@@ -54,6 +54,7 @@ final class EntryApplier {
             case EntryContent.Tick ignored -> {}
             case EntryContent.Upgrade upgrade -> {
                 state.formatLevel = upgrade.formatLevel();
+                state.getTables().permits().applyUpgrade(transaction);
                 // Level 1 did not record which changes were applied after a proposal.
                 state.getProposedChanges().forEach(this::outdateProposal);
             }
@@ -94,7 +95,6 @@ final class EntryApplier {
     private void fireTimers(EntryContent content) {
         boolean isElapsedTimeUnknown = content instanceof EntryContent.Restore;
         if (content instanceof EntryContent.NewTerm newTerm) {
-            state.getTables().permits().restartTimers(transaction.getLogTimeMs());
             isElapsedTimeUnknown = newTerm.hasJumped();
         }
         long expiryLimitMs = isElapsedTimeUnknown ? Long.MAX_VALUE : transaction.getLogTimeMs();
@@ -131,7 +131,7 @@ final class EntryApplier {
     private void applyAnswer(EntryContent.Answer answer) {
         Request request = answer.receipt().submission().request();
         switch (answer.receipt().reply()) {
-            case Decision decision -> applyDecision(decision, answer.permit());
+            case Decision decision -> applyDecision(decision, answer.permit(), answer.preempted());
             case Permit permit -> state.getTables().permits().applyPermit(permit, transaction);
             case RuleOverride override -> applyOverride(override);
             case Tag tag -> state.getTables().tags().applyTag(tag, transaction);
@@ -149,8 +149,9 @@ final class EntryApplier {
         }
     }
 
-    private void applyDecision(Decision decision, @Nullable PermitRecord record) {
+    private void applyDecision(Decision decision, @Nullable PermitRecord record, List<Permit> preempted) {
         transaction.emitEvent(decision);
+        preempted.forEach(permit -> state.getTables().permits().applyPermit(permit, transaction));
         if (record == null) {
             return;
         }

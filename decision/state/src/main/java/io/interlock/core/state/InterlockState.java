@@ -164,9 +164,11 @@ public final class InterlockState {
         }
         version++;
         term = entry.term();
-        if (tables != null && entry.content() instanceof EntryContent.NewTerm newTerm && newTerm.hasJumped()) {
-            tables.stations().excludeJump(Math.max(0, entry.logTimeMs() - logTimeMs));
-            proxyTable.excludeJump(Math.max(0, entry.logTimeMs() - logTimeMs));
+        if (tables != null && entry.content() instanceof EntryContent.NewTerm newTerm) {
+            tables.startTerm(newTerm, logTimeMs, Math.max(logTimeMs, entry.logTimeMs()));
+            if (newTerm.hasJumped()) {
+                proxyTable.excludeJump(Math.max(0, entry.logTimeMs() - logTimeMs));
+            }
         }
         logTimeMs = Math.max(logTimeMs, entry.logTimeMs());
         return new EntryApplier(this, new Transaction(version, logTimeMs, entry.wallTimeMs(), formatLevel))

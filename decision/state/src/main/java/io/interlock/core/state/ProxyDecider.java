@@ -37,7 +37,8 @@ final class ProxyDecider {
         return new EntryContent.Answer(
                 new Receipt(
                         new Submission(user.name(), request), answer.receipt().reply()),
-                record == null ? null : record.withDeadline(request.deadlineStationClockMs()));
+                record == null ? null : record.withDeadline(request.deadlineStationClockMs()),
+                answer.preempted());
     }
 
     /** Returns the latest approved override of a refusal of the same command by the same account. */

@@ -113,7 +113,7 @@ final class ReportTrimmer {
                 .distinct()
                 .sorted()
                 .toList();
-        return new Snapshot(readings, snapshot.incarnation(), pendingDevices);
+        return new Snapshot(readings, snapshot.incarnation(), pendingDevices, snapshot.maxCommandDelayMs());
     }
 
     /** Returns the value to log, or null if the station may not report {@code pointId}. */

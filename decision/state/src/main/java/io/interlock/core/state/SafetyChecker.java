@@ -1,59 +1,46 @@
 package io.interlock.core.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Tag;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
-import io.interlock.core.model.Adjacency;
-import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.CommandChecker;
-import io.interlock.core.rules.ReadingAges;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.Remedies;
 import io.interlock.core.rules.Verdict;
+import io.interlock.core.rules.Verdict.Preemption;
+import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.table.NetworkTables;
-import io.interlock.core.state.table.TagTable;
 import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.Features;
 import io.interlock.core.topology.OutstandingCommand;
-import io.interlock.core.topology.Overlay;
-import io.interlock.core.topology.SectionSet;
 import io.interlock.core.topology.TopologyState;
-import io.interlock.core.topology.View;
-import io.interlock.core.topology.search.ContractedGraph;
-import io.interlock.core.topology.search.WhatIf;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Checks a command against the rules, the outstanding permits and the safety tags. */
 public final class SafetyChecker {
+    /** Logged with each decision. It must increase with each release in which any verdict can differ. */
+    public static final int EVALUATOR_VERSION = 2;
+
     private final NetworkTables tables;
     private final GridModel model;
-    private final TopologyState topology;
-    private final RuleModes modes;
+    private final long logTimeMs;
     private final CommandChecker rules;
 
     SafetyChecker(NetworkTables tables, TopologyState topology, RuleModes modes, long logTimeMs) {
         this.tables = tables;
         this.model = topology.getModel();
-        this.topology = topology;
-        this.modes = modes;
+        this.logTimeMs = logTimeMs;
         rules = new CommandChecker(
                 topology,
                 modes,
@@ -79,122 +66,98 @@ public final class SafetyChecker {
     }
 
     public Verdict checkCommand(Command command) {
-        return addTagReasons(command, rules.checkCommand(command));
+        for (OutstandingCommand reservation : tables.grid().getTopology().getOutstanding(command.device())) {
+            TrackedPermit tracked = getPermit(reservation.permitId());
+            // A permit that can no longer be dispatched must not delay an opening.
+            if (isOpening(command)
+                    && !reservation.isDispatched()
+                    && !tracked.isAtOldestLevel()
+                    && findChangedSection(tracked.record()) != IdIndex.ABSENT) {
+                return completeVerdict(
+                        command,
+                        rules.recheckPermit(command, reservation.permitId()),
+                        List.of(new Preemption(reservation.permitId(), ReasonCode.SECTION_CHANGED)));
+            }
+        }
+        return completeVerdict(command, rules.checkCommand(command), List.of());
     }
 
     Verdict recheckPermit(Permit permit) {
         Command command = tables.permits().getCommand(permit);
-        return addTagReasons(command, rules.recheckPermit(command, permit.id()));
+        return completeVerdict(command, rules.recheckPermit(command, permit.id()), List.of());
     }
 
     CommandChecker getRuleChecker() {
         return rules;
     }
 
-    /** Returns a dispatched command that may still energize one of {@code sections}, or null. */
-    @Nullable
-    Permit findEnergizingPermit(int... sections) {
-        return findEnergizingPermit(topology, sections, tracked -> true);
+    /** Returns the reasons against applying a portable earth at {@code node}. */
+    public List<Reason> checkPortableEarth(int node) {
+        return rules.checkPortableEarth(node).stream()
+                // No switching can clear EARTH_BOUNDARY_LOAD, and a tag has no override.
+                .filter(reason -> reason.mode() == RuleMode.LOCKED || reason.code() != ReasonCode.EARTH_BOUNDARY_LOAD)
+                .toList();
     }
 
-    private @Nullable Permit findEnergizingPermit(TopologyState view, int[] sections, Predicate<TrackedPermit> filter) {
-        CommandChecker checker = new CommandChecker(view, modes, ReadingAges.UNAVAILABLE);
-        return findFeedingSwitches(view, sections)
-                .intStream()
-                .boxed()
-                .flatMap(device -> tables.permits().getPermitsInField(device).stream())
-                .filter(filter)
-                .map(TrackedPermit::getPermit)
-                .filter(permit -> permit.action() == Action.CLOSE
-                        && checker.findEnergizedSections(tables.permits().getCommand(permit), sections).length > 0)
+    /** Returns an affected section that has changed since the permit in {@code record} was issued, or {@link IdIndex#ABSENT}. */
+    int findChangedSection(PermitRecord record) {
+        return Arrays.stream(record.affectedSections().toArray())
+                .filter(section -> tables.grid().getSectionVersion(section)
+                        > record.permit().networkVersion())
                 .findFirst()
-                .orElse(null);
+                .orElse(IdIndex.ABSENT);
     }
 
-    /** Returns the switches at the nodes that {@code sections} possibly reach without a certain source. */
-    private IntSet findFeedingSwitches(TopologyState view, int[] sections) {
-        ContractedGraph graph = new WhatIf(view, IdIndex.ABSENT).getGraph(View.CONDUCTING);
-        Adjacency adjacency = model.getAdjacency();
-        IntSet switches = new IntLinkedOpenHashSet();
-        IntSet visited = new IntOpenHashSet();
-        IntArrayList stack = IntArrayList.toList(IntStream.of(sections)
-                .map(section -> model.getSectionNodes(section).getInt(0)));
-        while (!stack.isEmpty()) {
-            int node = stack.popInt();
-            if (!visited.add(node) || graph.reachesFeature(Overlay.ALL_INACTIVE, node, Features.SOURCE)) {
-                continue;
-            }
-            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
-                boolean mayConduct = adjacency.getKind(edge) != EdgeKind.EXTERNAL;
-                if (adjacency.getKind(edge).isSwitch()) {
-                    int device = adjacency.getElement(edge);
-                    switches.add(device);
-                    mayConduct = view.getReading(device) != Reading.OPEN
-                            || !view.getOutstanding(device).isEmpty();
-                }
-                if (mayConduct) {
-                    stack.push(adjacency.getTarget(edge));
-                }
-            }
-        }
-        return switches;
-    }
-
-    private Verdict addTagReasons(Command command, Verdict verdict) {
-        TagTable tags = tables.tags();
-        if (tags.size() == 0) {
-            return verdict;
-        }
+    private Verdict completeVerdict(Command command, Verdict verdict, List<Preemption> ownDevicePreemptions) {
         List<Reason> reasons = new ArrayList<>();
-        for (Tag tag : tags.getDeviceTags(command.device())) {
+        for (Tag tag : tables.tags().getDeviceTags(command.device())) {
             reasons.add(createReason(ReasonCode.TAGGED, command, "it has the do-not-operate " + describeTag(tag)));
         }
-        if (command.isClose() && tags.getHeldSections().length > 0) {
-            for (int section : rules.findEnergizedSections(command, tags.getHeldSections())) {
-                String cause = "it could energize " + model.describeSection(section) + ", which has the hold "
-                        + describeTag(tags.getHolds(section).getFirst());
-                reasons.add(createReason(ReasonCode.TAGGED, command, cause));
+        verdict.reasons().forEach(reason -> reasons.add(isOpening(command) ? addRemainingWait(reason) : reason));
+        List<Preemption> preemptions = new ArrayList<>(ownDevicePreemptions);
+        for (Preemption preemption : verdict.preemptions()) {
+            TrackedPermit tracked = getPermit(preemption.permitId());
+            if (tracked.isAtOldestLevel()) {
+                reasons.add(explainUnpreemptiblePermit(command, tracked.getPermit(), preemption.code()));
+                break;
             }
-        } else if (!command.isClose()) {
-            reasons.addAll(findHoldConflict(command, verdict.affectedSections()));
+            preemptions.add(preemption);
         }
-        reasons.addAll(verdict.reasons());
-        return new Verdict(List.copyOf(reasons), verdict.affectedSections(), verdict.ignoredSensors());
+        return new Verdict(
+                List.copyOf(reasons),
+                verdict.affectedSections(),
+                verdict.ignoredSensors(),
+                preemptions,
+                verdict.notes());
     }
 
-    /** A close onto a held section passes while that section is live, so an opening must not overtake the close. */
-    private List<Reason> findHoldConflict(Command opening, SectionSet affectedSections) {
-        int[] held = Arrays.stream(affectedSections.toArray())
-                .filter(section -> !tables.tags().getHolds(section).isEmpty())
-                .toArray();
-        if (held.length == 0) {
-            return List.of();
+    private Reason addRemainingWait(Reason reason) {
+        if (reason.code() != ReasonCode.PERMIT_CONFLICT) {
+            return reason;
         }
-        TopologyState withOpening = topology.copy();
-        withOpening.putOutstanding(new OutstandingCommand("", "", opening, false, false));
-        Permit permit = findEnergizingPermit(withOpening, held, tracked -> {
-            Command other = tables.permits().getCommand(tracked.getPermit());
-            return other.isClose() && !tracked.unprotected() && rules.findEnergizedSections(other, held).length == 0;
-        });
-        if (permit == null) {
-            return List.of();
-        }
-        String cause = "permit %s of %s closes %s, which could then energize %s in spite of its hold"
-                .formatted(
-                        permit.id(),
-                        permit.holder(),
-                        model.describePoint(model.getPoints().requireIndex(permit.device())),
-                        model.describeSection(held[0]));
-        return List.of(new Reason(
+        TrackedPermit tracked = getPermit(requireNonNull(reason.conflict()).permitId());
+        return tracked.getPermit().state().isInField() && !tracked.isAtOldestLevel()
+                ? reason.withRemainingWait(tracked.getWindowEndMs() - logTimeMs)
+                : reason;
+    }
+
+    /** Format level 1 has no entry that voids another permit. */
+    private Reason explainUnpreemptiblePermit(Command opening, Permit permit, ReasonCode rule) {
+        String cause = "permit %s of %s could then violate %s, and cannot be preempted until the upgrade is complete"
+                .formatted(permit.id(), permit.holder(), rule);
+        return Reason.ofConflict(
                 ReasonCode.PERMIT_CONFLICT,
-                RuleMode.LOCKED,
                 Certainty.POSSIBLE,
                 formatRefusal(ReasonCode.PERMIT_CONFLICT, opening, cause),
-                List.of(),
-                List.of(),
-                new Reason.Conflict(permit.id(), permit.holder(), permit.device()),
-                List.of(),
-                false));
+                new Reason.Conflict(permit.id(), permit.holder(), permit.device()));
+    }
+
+    private boolean isOpening(Command command) {
+        return !command.isClose() && model.getSwitchKind(command.device()).isLoadBreaking();
+    }
+
+    private TrackedPermit getPermit(String permitId) {
+        return requireNonNull(tables.permits().findPermit(permitId));
     }
 
     Reason createReason(ReasonCode code, Command command, String cause) {

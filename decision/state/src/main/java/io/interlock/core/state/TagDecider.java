@@ -7,16 +7,16 @@ import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.User;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.table.TagTable;
+import io.interlock.core.topology.OutstandingCommand;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides requests on tags. A tag is rejected while a dispatched command could violate it, since that command cannot be
@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 final class TagDecider {
     private static final int MAX_TAG_COUNT = 20_000;
     private static final int MAX_OWNER_COUNT = 100;
+    private static final String HOLD_VIOLATION = "energize the section, or remove its isolation or an earth";
 
     private final DecisionContext context;
     private final GridModel model;
@@ -44,8 +45,13 @@ final class TagDecider {
             throw RejectedException.createInvalid("A " + request.kind() + " tag must name "
                     + (isOnDevice ? "a device, and no node or line" : "either a node or a line, and no device"));
         }
+        if (request.alreadyApplied() && request.kind() != TagKind.PORTABLE_EARTH) {
+            throw RejectedException.createInvalid(
+                    "alreadyApplied is true, but kind is " + request.kind() + "; expected PORTABLE_EARTH");
+        }
         int target = TagTable.findTarget(
-                createTag(user, request, List.of()), context.getTables().grid().getCompiledModel());
+                createTag(user, request, List.of(), null),
+                context.getTables().grid().getCompiledModel());
         if (target == IdIndex.ABSENT) {
             String sectionType = request.line() == null ? "node" : "line";
             throw RejectedException.createNotFound(isOnDevice ? "switch" : sectionType, targetIds.getFirst());
@@ -60,11 +66,14 @@ final class TagDecider {
         DecisionContext.requireAuthority(user, stations);
         DecisionContext.requireCapacity("tags", context.getTables().tags().size(), MAX_TAG_COUNT);
         List<String> obstacles = findObstacles(request.kind(), target);
-        if (!obstacles.isEmpty()) {
+        if (!obstacles.isEmpty() && !request.alreadyApplied()) {
+            String advice = request.kind() == TagKind.PORTABLE_EARTH
+                    ? " If a crew has already applied it, record it with alreadyApplied (--already-applied)."
+                    : "";
             throw RejectedException.createConflict(
-                    "The " + request.kind() + " tag cannot be added. " + String.join(" ", obstacles));
+                    "The " + request.kind() + " tag cannot be added. " + String.join(" ", obstacles) + advice);
         }
-        return createTag(user, request, stations);
+        return createTag(user, request, stations, obstacles.isEmpty() ? null : obstacles.getFirst());
     }
 
     Tag joinTag(User user, Request.JoinTag request) {
@@ -107,10 +116,7 @@ final class TagDecider {
             }
             case HOLD -> findHoldObstacles(checker, model.getNodeSection(target));
             case PORTABLE_EARTH ->
-                checker.getRuleChecker().checkPortableEarth(target).stream()
-                        // No switching can clear EARTH_BOUNDARY_LOAD, and a tag has no override.
-                        .filter(reason ->
-                                reason.mode() == RuleMode.LOCKED || reason.code() != ReasonCode.EARTH_BOUNDARY_LOAD)
+                checker.checkPortableEarth(target).stream()
                         .limit(1)
                         .map(Reason::message)
                         .toList();
@@ -118,22 +124,20 @@ final class TagDecider {
     }
 
     private List<String> findHoldObstacles(SafetyChecker checker, int section) {
-        Permit permit = checker.findEnergizingPermit(section);
-        if (permit != null) {
-            return List.of(describePermit(permit, "energize the section"));
+        OutstandingCommand violator = checker.getRuleChecker().findHoldViolator(section);
+        if (violator != null) {
+            return List.of(describePermit(context.requirePermit(violator.permitId()), HOLD_VIOLATION));
         }
-        // The direction of a pending command is unknown, so it counts as a close.
+        // The direction of a pending command is unknown.
         return context.getTables().stations().getStreams().stream()
                 .flatMap(stream -> stream.pendingDevices().stream())
                 .mapToInt(model.getPoints()::requireIndex)
                 .filter(device -> model.isSwitch(device)
-                        && checker.getRuleChecker()
-                                        .findEnergizedSections(
-                                                new Command(device, Action.CLOSE, false), new int[] {section})
-                                        .length
-                                > 0)
+                        && Stream.of(Action.values())
+                                .anyMatch(action -> checker.getRuleChecker()
+                                        .violatesHold(new Command(device, action, false), section)))
                 .mapToObj(device ->
-                        "A command pending on " + model.describePoint(device) + " may still energize the section.")
+                        "A command pending on " + model.describePoint(device) + " may still " + HOLD_VIOLATION + ".")
                 .toList();
     }
 
@@ -142,7 +146,7 @@ final class TagDecider {
                 .formatted(permit.id(), permit.holder(), permit.device(), permit.state(), effect);
     }
 
-    private Tag createTag(User user, Request.AddTag request, List<String> stations) {
+    private Tag createTag(User user, Request.AddTag request, List<String> stations, @Nullable String warning) {
         return new Tag(
                 context.createId(IdType.TAG),
                 request.kind(),
@@ -152,6 +156,7 @@ final class TagDecider {
                 stations,
                 request.note(),
                 context.wallTimeMs(),
-                List.of(user.name()));
+                List.of(user.name()),
+                warning);
     }
 }

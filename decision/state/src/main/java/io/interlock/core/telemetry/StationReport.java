@@ -1,5 +1,6 @@
 package io.interlock.core.telemetry;
 
+import io.interlock.core.format.SinceLevel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,17 @@ public record StationReport(
      *
      * @param incarnation the cluster incarnation whose commands the station accepts; it has fenced all older ones
      * @param pendingDevices the devices with an accepted command that has not ended
+     * @param maxCommandDelayMs how long after its deadline the station may still accept a command; 0 if it enforces it
      */
-    public record Snapshot(List<PointReading> readings, long incarnation, List<String> pendingDevices) {}
+    public record Snapshot(
+            List<PointReading> readings,
+            long incarnation,
+            List<String> pendingDevices,
+            @SinceLevel(value = 2, omittable = true) long maxCommandDelayMs) {
+        public Snapshot(List<PointReading> readings, long incarnation, List<String> pendingDevices) {
+            this(readings, incarnation, pendingDevices, 0);
+        }
+    }
 
     /** The value of a switch or sensor. */
     public record PointReading(String point, PointValue value) {}

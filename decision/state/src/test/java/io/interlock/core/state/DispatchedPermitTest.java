@@ -138,7 +138,7 @@ class DispatchedPermitTest {
 
     /** G1 - left =[first]=(second)= right - G2: closing second is safe only while first keeps both sides synchronous. */
     @Test
-    void endsProtectionOnlyAfterAnIntervalWithinOneTerm() {
+    void creditsOnlyProvenTimeToTheOperatingWindow() {
         TestInterlock pair = new TestInterlock(
                 new TestNetworkBuilder()
                         .addSource("G1", "left")
@@ -149,10 +149,12 @@ class DispatchedPermitTest {
                 RuleModes.of(Map.of(ReasonCode.NETWORK_SPLIT, RuleMode.DO_NOT_CHECK)));
         pair.connectStations();
         Decision closing = pair.requestAndDispatch("second", CLOSE);
-        pair.advanceTime(11_000);
+        pair.advanceTime(4_000);
         pair.startTerm(31_000);
+        pair.reloadFollower();
+        pair.startTerm(31_000, 3_000);
         pair.connectStations();
-        pair.advanceTime(11_000);
+        pair.advanceTime(4_000);
         assertRefused(pair.requestPermit("bob", "first", OPEN), ReasonCode.PERMIT_CONFLICT);
         pair.advanceTime(2_000);
         assertAccepted(pair.requestPermit("bob", "first", OPEN));

@@ -57,30 +57,21 @@ class LogValidityTest {
     }
 
     @Test
-    void acceptsOnlyTheRefusalsThatAWeakerSearchExplains() {
-        interlock.requestPermit("bob", "tie2", CLOSE);
+    void excusesAMismatchOnlyForAnotherEvaluatorVersion() {
         InterlockState predecessor = interlock.getState().copy();
-        List<Reason> reasons = interlock.requestPermit("alice", "tie1", CLOSE).reasons();
-        assertThat(reasons)
-                .extracting(Reason::code)
-                .containsExactly(ReasonCode.UNSYNCHRONIZED_PARALLEL, ReasonCode.PERMIT_CONFLICT);
-        assertThat(verifyAsRefusal(predecessor, reasons.getFirst())).isNull();
-        assertThat(verifyAsRefusal(predecessor, reasons.getLast())).isNotNull();
+        assertThat(interlock.requestPermit("alice", "c.Q0", CLOSE).evaluatorVersion())
+                .isEqualTo(SafetyChecker.EVALUATOR_VERSION);
+        Reason reason = Reason.of(ReasonCode.TAGGED, "A note says: too many positions are uncertain to prove it safe.");
 
-        predecessor = interlock.getState().copy();
-        assertThat(interlock.requestPermit("alice", "c.Q0", CLOSE).reasons()).isEmpty();
-        Reason undecided = Reason.of(
-                ReasonCode.PERMIT_CONFLICT, "Cannot close: too many positions are uncertain to prove it safe.");
-        assertThat(verifyAsRefusal(predecessor, undecided)).isNull();
-        Reason undecidedByThisVersion = Reason.of(
-                ReasonCode.PERMIT_CONFLICT,
-                "Cannot close: too many positions are uncertain to prove it safe within the work limit.");
-        assertThat(verifyAsRefusal(predecessor, undecidedByThisVersion)).contains("PERMITTED");
-        assertThat(verifyAsRefusal(predecessor, reasons.getFirst())).isNotNull();
+        assertThat(verifyAsRefusal(predecessor, reason, SafetyChecker.EVALUATOR_VERSION))
+                .contains("PERMITTED");
+        assertThat(verifyAsRefusal(predecessor, reason, null)).contains("PERMITTED");
+        assertThat(verifyAsRefusal(predecessor, reason, SafetyChecker.EVALUATOR_VERSION + 1))
+                .isNull();
     }
 
     /** Verifies the last decision with its result replaced by a refusal for {@code reason}. */
-    private String verifyAsRefusal(InterlockState predecessor, Reason reason) {
+    private String verifyAsRefusal(InterlockState predecessor, Reason reason, Integer evaluatorVersion) {
         LogEntry entry = interlock.getLastEntry();
         Receipt receipt = ((EntryContent.Answer) entry.content()).receipt();
         Decision decision = (Decision) receipt.reply();
@@ -99,7 +90,9 @@ class LogValidityTest {
                 decision.device(),
                 decision.action(),
                 false,
-                null);
+                null,
+                List.of(),
+                evaluatorVersion);
         EntryContent answer = new EntryContent.Answer(new Receipt(receipt.submission(), refusal), null);
         return DecisionVerifier.findMismatch(
                 predecessor,

@@ -19,6 +19,7 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.topology.OutstandingCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -117,7 +118,8 @@ class RandomHistoryTest {
             Decision decision = commandsInField.remove(random.nextInt(commandsInField.size()));
             int device = interlock.getState().getModel().getPoints().requireIndex(decision.device());
             boolean isOver = interlock.getState().getTopology().getOutstanding(device).stream()
-                    .anyMatch(command -> command.permitId().equals(decision.permitId()) && command.unprotected());
+                    .anyMatch(command -> command.permitId().equals(decision.permitId())
+                            && command.phase() == OutstandingCommand.Phase.OVERDUE);
             interlock.connectStations();
             if (isOver || random.nextInt(8) == 0) {
                 interlock.reportStatus(decision.station(), decision.permitId(), CommandStatus.NOT_EXECUTED);

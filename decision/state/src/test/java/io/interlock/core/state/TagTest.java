@@ -9,8 +9,10 @@ import static io.interlock.core.model.Action.OPEN;
 import static io.interlock.core.state.StateFixtures.assertAccepted;
 import static io.interlock.core.state.StateFixtures.assertRefused;
 import static io.interlock.core.state.StateFixtures.assertRejected;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
@@ -18,6 +20,7 @@ import io.interlock.core.api.TagKind;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Position;
 import io.interlock.core.telemetry.PointValue;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TagTest {
@@ -66,7 +69,8 @@ class TagTest {
         tagLine(TagKind.HOLD, "SPUR");
         assertRefused(interlock.requestPermit("bob", "tie1", CLOSE), ReasonCode.TAGGED);
         assertRefused(interlock.requestPermit("bob", "tie2", CLOSE), ReasonCode.TAGGED);
-        assertAccepted(interlock.requestAndDispatch("a.Q9", CLOSE));
+        assertRefused(interlock.requestPermit("bob", "a.Q9", CLOSE), ReasonCode.TAGGED);
+        interlock.changePoint("a.Q9", PointValue.CLOSED);
         assertRefused(interlock.requestPermit("bob", "a.Q0", CLOSE), ReasonCode.TAGGED);
         assertAccepted(interlock.requestPermit("bob", "b.Q0", CLOSE));
     }
@@ -90,6 +94,34 @@ class TagTest {
     }
 
     @Test
+    void recordsAnAppliedPortableEarthWithAnAlarmWhileARemoteStationIsSilent() {
+        interlock.advanceTime(3_000, "B");
+        assertRejected(CONFLICT, "alreadyApplied", () -> tagLine(TagKind.PORTABLE_EARTH, "SPUR"));
+        Tag earth = recordAppliedTag(TagKind.PORTABLE_EARTH);
+        interlock.submitRequest("bob", new Request.JoinTag(null, earth.id()));
+        interlock.reloadFollower();
+        assertThat(earth.warning()).contains("b.Q9");
+        assertThat(interlock
+                        .getState()
+                        .findAlarm(AlarmCode.PORTABLE_EARTH_UNSAFE, "A")
+                        .elements())
+                .containsExactly(earth.id());
+        assertRefused(interlock.requestPermit("bob", "a.Q9", CLOSE), ReasonCode.EARTH_NOT_ISOLATED);
+        List.of("alice", "bob")
+                .forEach(owner -> interlock.submitRequest(owner, new Request.RemoveTag(null, earth.id())));
+        assertThat(interlock.getState().findAlarm(AlarmCode.PORTABLE_EARTH_UNSAFE, "A"))
+                .isNull();
+    }
+
+    @Test
+    void raisesNoAlarmForASafelyAppliedPortableEarth() {
+        assertThat(recordAppliedTag(TagKind.PORTABLE_EARTH).warning()).isNull();
+        assertThat(interlock.getState().findAlarm(AlarmCode.PORTABLE_EARTH_UNSAFE, "A"))
+                .isNull();
+        assertRejected(INVALID, "expected PORTABLE_EARTH", () -> recordAppliedTag(TagKind.HOLD));
+    }
+
+    @Test
     void rejectsAWrongTargetOrArea() {
         assertRejected(INVALID, "must name a device", () -> tagLine(TagKind.DO_NOT_OPERATE, "TIE"));
         assertRejected(NOT_FOUND, "line 'missing'", () -> tagLine(TagKind.HOLD, "missing"));
@@ -108,5 +140,10 @@ class TagTest {
 
     private Tag tagLine(TagKind kind, String line) {
         return (Tag) interlock.submitRequest("alice", new Request.AddTag(null, kind, null, null, line, "crew on site"));
+    }
+
+    private Tag recordAppliedTag(TagKind kind) {
+        return (Tag) interlock.submitRequest(
+                "alice", new Request.AddTag(null, kind, null, null, "SPUR", "crew on site", true));
     }
 }

@@ -114,10 +114,16 @@ public final class TestInterlock implements ArchiveLookup {
 
     /** Makes the follower's state the leader's in a new term, {@code jumpMs} later. */
     public void startTerm(long jumpMs) {
+        startTerm(jumpMs, 0);
+    }
+
+    /** The new leader can prove that {@code provenMs} of real time have passed. */
+    public void startTerm(long jumpMs, long provenMs) {
         state = follower.copy();
         decider = new Decider(state, ++term, this, this::commitEntry);
         nowMs += jumpMs;
-        decider.startTerm(nowMs, nowMs, jumpMs > Permit.LIFETIME_MS);
+        decider.startTerm(
+                nowMs, nowMs, new EntryContent.NewTerm(jumpMs > Permit.LIFETIME_MS, nowMs - jumpMs + provenMs));
     }
 
     private void commitEntry(LogEntry entry, Effects leaderEffects) {

@@ -4,16 +4,19 @@ import io.interlock.archive.Archive;
 import io.interlock.archive.ArchiveEntry;
 import io.interlock.archive.History;
 import io.interlock.archive.StoredEntry;
+import io.interlock.archive.audit.AuditReport.DecisionRange;
 import io.interlock.archive.store.CorruptStoreException;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Decision;
 import io.interlock.core.state.DecisionVerifier;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the hash chain, decides each decision again at its version, and compares the archive with the replay. */
 public final class ArchiveAuditor implements HistoryReplayer.Visitor {
@@ -22,6 +25,13 @@ public final class ArchiveAuditor implements HistoryReplayer.Visitor {
     private final Archive archive;
     private final List<String> mismatches = new ArrayList<>();
     private final List<String> restores = new ArrayList<>();
+    private final List<DecisionRange> unreplayed = new ArrayList<>();
+    private boolean isRangeOpen;
+    private long nextVersion;
+
+    /** The decision of the entry being visited, if it cannot be replayed. */
+    private @Nullable Decision unreplayedDecision;
+
     private long mismatchCount;
     private long decisionCount;
     private long replayedDecisionCount;
@@ -49,6 +59,7 @@ public final class ArchiveAuditor implements HistoryReplayer.Visitor {
                 lastHash,
                 decisionCount,
                 replayedDecisionCount,
+                unreplayed,
                 pendingEntryCount,
                 restores,
                 mismatchCount,
@@ -67,6 +78,13 @@ public final class ArchiveAuditor implements HistoryReplayer.Visitor {
 
     @Override
     public boolean visitEntry(InterlockState predecessor, LogEntry entry) {
+        isRangeOpen &= predecessor.getVersion() == nextVersion;
+        nextVersion = predecessor.getVersion() + 1;
+        unreplayedDecision = entry.content() instanceof EntryContent.Answer answer
+                        && answer.receipt().reply() instanceof Decision decision
+                        && !DecisionVerifier.canReplayDecision(predecessor, decision)
+                ? decision
+                : null;
         String mismatch = DecisionVerifier.findMismatch(predecessor, entry);
         if (mismatch != null) {
             addMismatch(mismatch);
@@ -85,9 +103,25 @@ public final class ArchiveAuditor implements HistoryReplayer.Visitor {
             pendingEntryCount += expected == null ? 0 : 1;
         } else if (!Objects.equals(expected, stored == null ? null : stored.decodeEntry())) {
             addMismatch("the archive differs from the log at network version " + version);
-        } else if (expected != null) {
+        } else if (unreplayedDecision != null) {
+            addUnreplayedDecision(unreplayedDecision);
+        } else if (expected != null && countDecisions(expected) > 0) {
             replayedDecisionCount += countDecisions(expected);
+            isRangeOpen = false;
         }
+    }
+
+    private void addUnreplayedDecision(Decision decision) {
+        DecisionRange previous =
+                isRangeOpen && Objects.equals(unreplayed.getLast().evaluatorVersion(), decision.evaluatorVersion())
+                        ? unreplayed.removeLast()
+                        : null;
+        unreplayed.add(new DecisionRange(
+                previous == null ? decision.decisionId() : previous.firstId(),
+                decision.decisionId(),
+                previous == null ? 1 : previous.count() + 1,
+                decision.evaluatorVersion()));
+        isRangeOpen = true;
     }
 
     private static long countDecisions(ArchiveEntry entry) {

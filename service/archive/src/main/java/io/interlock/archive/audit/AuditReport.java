@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastHash the end of the hash chain, or null if the chain is broken
  * @param replayedDecisionCount the archived decisions within this replica's history, which were decided again
+ * @param unreplayed the decisions within the history that this evaluator did not provably make
  * @param pendingEntryCount the entries in the history that are newer than the archive, as after a crash
  * @param mismatches the descriptions of the first mismatches
  */
@@ -16,7 +17,15 @@ public record AuditReport(
         @Nullable String lastHash,
         long decisionCount,
         long replayedDecisionCount,
+        List<DecisionRange> unreplayed,
         long pendingEntryCount,
         List<String> restores,
         long mismatchCount,
-        List<String> mismatches) {}
+        List<String> mismatches) {
+    /** All decisions from {@code firstId} to {@code lastId}. {@code evaluatorVersion} is null if it was not logged. */
+    public record DecisionRange(
+            String firstId,
+            String lastId,
+            long count,
+            @Nullable Integer evaluatorVersion) {}
+}

@@ -30,10 +30,12 @@ public record DecisionExplanation(
     /**
      * The state at the decision's version.
      *
+     * @param decidedAgain false if this evaluator did not provably make the decision
      * @param mismatch how deciding again differs from the log, or null
      * @param readings the effective readings in the device's station, by point id
      */
     public record Replay(
+            boolean decidedAgain,
             @Nullable String mismatch,
             String modelHash,
             Map<String, Reading> readings,
@@ -48,7 +50,7 @@ public record DecisionExplanation(
         List<Replay> replays = new ArrayList<>();
         HistoryReplayer.replayHistory(history, decision.networkVersion(), (state, entry) -> {
             if (state.getVersion() == decision.networkVersion()) {
-                replays.add(captureState(state, entry, decision.station()));
+                replays.add(captureState(state, entry, decision));
             }
             return state.getVersion() < decision.networkVersion();
         });
@@ -56,9 +58,9 @@ public record DecisionExplanation(
         return new DecisionExplanation(decision, permit, replays.isEmpty() ? null : replays.getFirst());
     }
 
-    private static Replay captureState(InterlockState state, LogEntry entry, String stationId) {
+    private static Replay captureState(InterlockState state, LogEntry entry, Decision decision) {
         GridModel model = state.getModel();
-        int station = model.getStations().findIndex(stationId);
+        int station = model.getStations().findIndex(decision.station());
         Map<String, Reading> readings = new LinkedHashMap<>();
         for (int point = 0; point < model.getPoints().size(); point++) {
             if (model.getPointStation(point) == station) {
@@ -66,6 +68,7 @@ public record DecisionExplanation(
             }
         }
         return new Replay(
+                DecisionVerifier.canReplayDecision(state, decision),
                 DecisionVerifier.findMismatch(state, entry),
                 state.getEncodedModel().hash(),
                 readings,

@@ -187,8 +187,12 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     private void startStation(StationMonitor monitor, long nowNs) {
-        ChangeStream.Header header =
-                new ChangeStream.Header(monitor.getStation().getId(), epoch, clusterAtOpen.incarnation(), true);
+        ChangeStream.Header header = new ChangeStream.Header(
+                monitor.getStation().getId(),
+                epoch,
+                clusterAtOpen.incarnation(),
+                true,
+                monitor.getStation().settings().getMaxCommandDelayMs());
         transfer.addStation(
                 new StationReadings(monitor, (sequence, image) -> startStream(header, sequence, image)), nowNs);
     }

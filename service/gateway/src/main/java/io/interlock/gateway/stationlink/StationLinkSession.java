@@ -134,7 +134,7 @@ final class StationLinkSession extends DriverSession {
             throw new InvalidInputException("snapshot arrived before subscribe");
         }
         ChangeStream stream = startStream(
-                new ChangeStream.Header(station, snapshot.getEpoch(), snapshot.getIncarnation(), false),
+                new ChangeStream.Header(station, snapshot.getEpoch(), snapshot.getIncarnation(), false, 0),
                 snapshot.getSequence(),
                 StationMessages.createImage(snapshot));
         for (CommandUpdate update : snapshot.getCommandsList()) {

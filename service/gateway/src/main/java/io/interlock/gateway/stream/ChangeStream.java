@@ -49,8 +49,9 @@ public final class ChangeStream {
      * The constant properties of a stream.
      *
      * @param isPrivate true if this gateway, and not the station, assigns the epoch and the sequence numbers
+     * @param maxCommandDelayMs how long after its deadline the station may still accept a command
      */
-    public record Header(String station, long epoch, long incarnation, boolean isPrivate) {}
+    public record Header(String station, long epoch, long incarnation, boolean isPrivate, long maxCommandDelayMs) {}
 
     /** Creates a stream whose {@code image} is the state after event {@code sequence}. */
     public ChangeStream(Header header, long sequence, PointImage image, StationSession session, StreamQueue queue) {
@@ -186,7 +187,8 @@ public final class ChangeStream {
         }
         if (needsSnapshot) {
             reportedPendingDevices = commands.getPendingDevices();
-            Snapshot snapshot = new Snapshot(image.getReadings(), header.incarnation(), reportedPendingDevices);
+            Snapshot snapshot = new Snapshot(
+                    image.getReadings(), header.incarnation(), reportedPendingDevices, header.maxCommandDelayMs());
             reports.add(new StationReport(
                     header.station(),
                     header.epoch(),

@@ -17,7 +17,21 @@ public final class SampleDecision {
 
     public static Decision createDecision() {
         Permit permit = new Permit(
-                TEXT, PermitState.ISSUED, TEXT, TEXT, TEXT, TEXT, Action.OPEN, false, null, 0, 0, 0, TEXT, List.of());
+                TEXT,
+                PermitState.ISSUED,
+                TEXT,
+                TEXT,
+                TEXT,
+                TEXT,
+                Action.OPEN,
+                false,
+                null,
+                0,
+                0,
+                0,
+                TEXT,
+                List.of(),
+                null);
         List<Reason> reasons = List.of(Reason.of(ReasonCode.TAGGED, TEXT));
         return new Decision(
                 TEXT,
@@ -34,6 +48,8 @@ public final class SampleDecision {
                 TEXT,
                 Action.OPEN,
                 false,
+                null,
+                List.of(),
                 null);
     }
 }

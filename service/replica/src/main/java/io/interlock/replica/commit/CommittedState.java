@@ -19,6 +19,7 @@ import io.interlock.replica.archiving.ArchiveWriter;
 import io.interlock.replica.archiving.RecordLookup;
 import io.interlock.replica.archiving.RecordOverlay;
 import io.interlock.replica.archiving.RestorePoint;
+import io.interlock.replica.clock.LogTimeLowerBound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ public final class CommittedState {
     private final List<CommitListener> listeners = new ArrayList<>();
 
     private final List<Consumer<EncodedEntry>> entryListeners = new ArrayList<>();
+    private final LogTimeLowerBound logTimeBound = new LogTimeLowerBound();
     private InterlockState state = new InterlockState(models);
     private long archivedVersion;
     private long snapshotDueLogTimeMs = Long.MAX_VALUE;
@@ -53,6 +55,11 @@ public final class CommittedState {
 
     public InterlockState getState() {
         return state;
+    }
+
+    /** Returns a lower bound on what the clock of the last committed term now reads, or 0. */
+    public long getProvenLogTimeMs() {
+        return logTimeBound.getTimeMs(state.getTerm(), environment.stateLoop().getMonotonicTimeNs());
     }
 
     public ModelCache getModels() {
@@ -112,6 +119,8 @@ public final class CommittedState {
         if (!effects.applied()) {
             return;
         }
+        logTimeBound.recordEntry(
+                state.getTerm(), state.getLogTimeMs(), environment.stateLoop().getMonotonicTimeNs());
         long version = state.getVersion();
         ArchiveEntry archiveEntry = ArchiveEntry.create(encoded.entry(), effects);
         if (archiveEntry != null) {

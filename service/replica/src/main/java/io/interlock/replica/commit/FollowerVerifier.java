@@ -34,6 +34,7 @@ public final class FollowerVerifier {
         if (entry.predecessorVersion() == predecessor.getVersion()
                 && entry.content() instanceof EntryContent.Answer answer
                 && answer.receipt().reply() instanceof Decision decision
+                && DecisionVerifier.canReplayDecision(predecessor, decision)
                 && !timeBudget.isExhausted(startNs)) {
             verifyDecision(predecessor, entry, decision);
             timeBudget.chargeInterval(startNs, loop.getMonotonicTimeNs());

@@ -27,7 +27,7 @@ public record ReplicaSnapshot(long archivedVersion, List<RestorePoint> restores,
     public static byte[] encodeInitialSnapshot(EntryContent.Bootstrap bootstrap, long wallTimeMs) {
         InterlockState state = new InterlockState(new ModelCache(ModelCodec::decodeModel));
         Decider decider = new Decider(state, 0, ArchiveLookup.EMPTY, (entry, effects) -> {});
-        decider.startTerm(0, wallTimeMs, true);
+        decider.startTerm(0, wallTimeMs, new EntryContent.NewTerm(true, 0));
         decider.decideBootstrap(bootstrap);
         return BinaryCodec.encode(captureState(state, 0, List.of()));
     }

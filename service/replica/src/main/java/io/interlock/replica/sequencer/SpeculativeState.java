@@ -43,7 +43,10 @@ final class SpeculativeState {
 
     /** Logs the start of the term, and the restore if the log belongs to a newer {@code incarnation} than the state. */
     void startTerm(long incarnation) {
-        decider.startTerm(readLogTimeMs(), context.environment().wallClock().millis(), clock.hasJumped());
+        decider.startTerm(
+                readLogTimeMs(),
+                context.environment().wallClock().millis(),
+                new EntryContent.NewTerm(clock.hasJumped(), context.committed().getProvenLogTimeMs()));
         if (state.getIncarnation() != incarnation) {
             String description = "Restored at network version %d of incarnation %d; later entries may be lost"
                     .formatted(context.committed().getState().getVersion(), state.getIncarnation());

@@ -95,7 +95,7 @@ public final class CheckLatencyBenchmark implements Runnable {
                 latenciesNsByKind.computeIfAbsent(kind, key -> new Histogram(2)).recordValue(latencyNs);
                 if (reasons.isEmpty()) {
                     permittedCount++;
-                } else if (reasons.stream().allMatch(CommandChecker::isUndecided)) {
+                } else if (reasons.stream().allMatch(Reason::undecided)) {
                     unprovenRefusalCount++;
                 }
             }

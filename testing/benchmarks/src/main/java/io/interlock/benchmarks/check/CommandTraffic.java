@@ -164,6 +164,6 @@ public final class CommandTraffic {
     }
 
     private void issuePermit(Command command) {
-        state.putOutstanding(new OutstandingCommand("P" + command.device(), "operator", command, false, false));
+        state.putOutstanding(OutstandingCommand.ofIssued("P" + command.device(), "operator", command));
     }
 }

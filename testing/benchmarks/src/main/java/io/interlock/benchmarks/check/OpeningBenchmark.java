@@ -67,7 +67,7 @@ public final class OpeningBenchmark implements Runnable {
                 List<Reason> reasons = checker.checkCommand(new Command(device, Action.OPEN, false))
                         .reasons();
                 latenciesNs.recordValue(System.nanoTime() - startNs);
-                if (reasons.stream().anyMatch(CommandChecker::isUndecided)) {
+                if (reasons.stream().anyMatch(Reason::undecided)) {
                     undecidedCount++;
                 } else if (reasons.stream().anyMatch(reason -> reason.code() == ReasonCode.PERMIT_CONFLICT)) {
                     provenCount++;

@@ -64,7 +64,7 @@ final class MeasuringLeader implements ConnectionHandler {
                     entryCount.increment();
                     entryBytes.add(BinaryCodec.encode(entry).length);
                 });
-        decider.startTerm(0, 0, false);
+        decider.startTerm(0, 0, new EntryContent.NewTerm(false, 0));
         decider.decideBootstrap(
                 new EntryContent.Bootstrap(INCARNATION, ModelCodec.encodeModel(model), RuleModes.DEFAULTS, List.of()));
         loop.schedulePeriodically(

@@ -66,7 +66,7 @@ public final class StateMachineTimings {
         stations =
                 definition.stations().stream().map(ModelDefinition.Station::id).toList();
         commandedSwitches = definition.switches();
-        decider.startTerm(0, 0, false);
+        decider.startTerm(0, 0, new EntryContent.NewTerm(false, 0));
         decider.decideBootstrap(new EntryContent.Bootstrap(
                 1,
                 ModelCodec.encodeModel(definition),

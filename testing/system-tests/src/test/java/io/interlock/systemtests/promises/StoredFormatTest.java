@@ -40,7 +40,10 @@ class StoredFormatTest {
     @Test
     void replaysHistoryAgainstArchive() {
         assertThat(Cli.runSuccessfully("audit", "verify", "--data", FIXTURE))
-                .contains("7 archived, 7 replayed", "Mismatches: 0");
+                .contains(
+                        "7 archived, 0 replayed, 0 outside",
+                        "Not replayed under their own rules: 7 decisions, d-mymkluaa-71 to d-mymkluaa-87",
+                        "Mismatches: 0");
     }
 
     @Test

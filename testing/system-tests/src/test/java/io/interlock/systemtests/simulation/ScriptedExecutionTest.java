@@ -158,10 +158,11 @@ class ScriptedExecutionTest {
     @Test
     void leaderThatJumpsAndCommitsNothingLeavesNoWatermarkInTheFuture() {
         List<SimulatedReplica> isolatedLeaders = new ArrayList<>();
-        group.runOnAppend(entry -> entry.content().equals(new EntryContent.NewTerm(true)), leader -> {
-            group.isolateReplica(leader);
-            isolatedLeaders.add(leader);
-        });
+        group.runOnAppend(
+                entry -> entry.content() instanceof EntryContent.NewTerm newTerm && newTerm.hasJumped(), leader -> {
+                    group.isolateReplica(leader);
+                    isolatedLeaders.add(leader);
+                });
         restartAllReplicas();
         group.waitUntil("a jump", () -> !isolatedLeaders.isEmpty());
         cluster.runForMs(500);

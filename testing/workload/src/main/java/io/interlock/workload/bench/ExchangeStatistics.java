@@ -123,7 +123,9 @@ final class ExchangeStatistics {
     private static boolean isUndecided(Decision decision) {
         return decision.outcome() == Outcome.REFUSED
                 && decision.reasons().stream()
-                        .allMatch(reason -> reason.message().contains(UNDECIDED_TEXT));
+                        .allMatch(reason -> decision.evaluatorVersion() == null
+                                ? reason.message().contains(UNDECIDED_TEXT)
+                                : reason.undecided());
     }
 
     private void countDecision(Decision decision, boolean isDispatch) {

@@ -21,7 +21,23 @@ class ExchangeStatisticsTest {
     private static final List<Reason> REASONS =
             List.of(Reason.of(ReasonCode.TAGGED, "first"), Reason.of(ReasonCode.TAGGED, "second"));
     private static final Decision REFUSAL = new Decision(
-            "d", Outcome.REFUSED, 1, null, REASONS, List.of(), false, 0, "u", "r", "A", "Q", Action.OPEN, false, null);
+            "d",
+            Outcome.REFUSED,
+            1,
+            null,
+            REASONS,
+            List.of(),
+            false,
+            0,
+            "u",
+            "r",
+            "A",
+            "Q",
+            Action.OPEN,
+            false,
+            null,
+            List.of(),
+            null);
 
     private final ExchangeStatistics statistics = new ExchangeStatistics();
 

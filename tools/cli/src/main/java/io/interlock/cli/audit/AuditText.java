@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The text output of the audit commands. */
 final class AuditText {
@@ -26,8 +27,19 @@ final class AuditText {
                     .formatted(
                             report.decisionCount(),
                             report.replayedDecisionCount(),
-                            report.decisionCount() - report.replayedDecisionCount()));
+                            report.decisionCount()
+                                    - report.replayedDecisionCount()
+                                    - report.unreplayed().stream()
+                                            .mapToLong(AuditReport.DecisionRange::count)
+                                            .sum()));
         }
+        report.unreplayed()
+                .forEach(range -> lines.add("Not replayed under their own rules: %d decisions, %s to %s, %s"
+                        .formatted(
+                                range.count(),
+                                range.firstId(),
+                                range.lastId(),
+                                describeEvaluator(range.evaluatorVersion()))));
         if (report.pendingEntryCount() > 0) {
             lines.add("Log entries newer than the archive: " + report.pendingEntryCount());
         }
@@ -59,7 +71,11 @@ final class AuditText {
             return joinLines(lines);
         }
         lines.add("Replay on model " + replay.modelHash() + ": "
-                + Objects.requireNonNullElse(replay.mismatch(), "confirmed"));
+                + Objects.requireNonNullElse(
+                        replay.mismatch(),
+                        replay.decidedAgain()
+                                ? "confirmed"
+                                : "not decided again, " + describeEvaluator(decision.evaluatorVersion())));
         replay.readings().entrySet().stream()
                 .collect(Collectors.groupingBy(
                         Map.Entry::getValue,
@@ -69,6 +85,12 @@ final class AuditText {
         replay.unknownStations().forEach(link -> lines.add("Station " + link.station() + " was " + link.status()));
         replay.outstandingPermits().forEach(permit -> lines.add("Outstanding: " + formatPermit(permit)));
         return joinLines(lines);
+    }
+
+    private static String describeEvaluator(@Nullable Integer version) {
+        return version == null
+                ? "logged without an evaluator version (release 1.0.0, or an upgrade from it)"
+                : "made by evaluator version " + version;
     }
 
     private static String formatPermit(Permit permit) {

@@ -45,10 +45,15 @@ public final class TagsCommand extends ClientCommand {
                     String line,
             @Option(names = "--node", paramLabel = "ID", description = "The node, instead of a line.") @Nullable
                     String node,
-            @Option(names = "--note", required = true, paramLabel = "TEXT", description = "The purpose.") String note) {
+            @Option(names = "--note", required = true, paramLabel = "TEXT", description = "The purpose.") String note,
+            @Option(
+                            names = "--already-applied",
+                            description =
+                                    "State that a crew has applied this PORTABLE_EARTH. It is then recorded even if unsafe, with an alarm.")
+                    boolean alreadyApplied) {
         return printRow(
-                session -> session.addTag(
-                        new Request.AddTag(UUID.randomUUID().toString(), kind, device, node, line, note)),
+                session -> session.addTag(new Request.AddTag(
+                        UUID.randomUUID().toString(), kind, device, node, line, note, alreadyApplied)),
                 TAGS);
     }
 

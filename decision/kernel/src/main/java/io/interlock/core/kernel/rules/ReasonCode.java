@@ -1,5 +1,6 @@
 package io.interlock.core.kernel.rules;
 
+import io.interlock.core.format.SinceLevel;
 import java.util.Arrays;
 import java.util.List;
 
@@ -16,6 +17,8 @@ public enum ReasonCode {
     DISCONNECTOR_CHARGING(RuleMode.OVERRIDABLE),
     LOAD_INTERRUPTION(RuleMode.OVERRIDABLE),
     NETWORK_SPLIT(RuleMode.OVERRIDABLE),
+    @SinceLevel(value = 2, fallback = "DISCONNECTOR_IN_TRAVEL")
+    BYPASS_REMOVAL(RuleMode.OVERRIDABLE),
     EARTH_SPREAD(RuleMode.DO_NOT_CHECK),
     UNDEFINED_AREA(RuleMode.DO_NOT_CHECK),
     POSITION_UNKNOWN,
@@ -28,7 +31,13 @@ public enum ReasonCode {
     PERMIT_CANCELLED,
     SECTION_CHANGED,
     /** The station has never reported its clock, so a command cannot carry a deadline. */
-    UNDELIVERABLE;
+    UNDELIVERABLE,
+    /** An opening voided the permit. */
+    @SinceLevel(2)
+    PERMIT_PREEMPTED,
+    /** The model does not say whether the device is an earthing switch. */
+    @SinceLevel(2)
+    KIND_UNCONFIRMED;
 
     /** The codes that have a configurable mode. */
     public static final List<ReasonCode> RULES =
@@ -54,6 +63,11 @@ public enum ReasonCode {
     /** Returns true for the rules that protect supply, not people or equipment. */
     public boolean isSupplyRule() {
         return this == LOAD_INTERRUPTION || this == NETWORK_SPLIT;
+    }
+
+    /** Returns true for the rules of openings, which count only if they hold for every value of the unknown readings. */
+    public boolean isOpeningRule() {
+        return isSupplyRule() || this == BYPASS_REMOVAL;
     }
 
     public RuleMode getDefaultMode() {

@@ -102,7 +102,7 @@ public final class CommandEffect {
             if (oldColors.isEnergized(node)
                     ? !newColors.isEnergized(node)
                     : oldColors.mayBeEnergized(node) && !newColors.mayBeEnergized(node)) {
-                model.getSectionNodes(section).forEach(member -> lostLoads.addAll(model.getNodeLoads(member)));
+                model.getSectionNodes(section).forEach(member -> lostLoads.addAll(model.getNodeCustomers(member)));
             }
         }
         return new Preview(

@@ -5,6 +5,8 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.View;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ public final class WhatIf {
     private final TopologyState state;
     private final int device;
     private final @Nullable ContractedGraph[] graphs = new ContractedGraph[VIEW_COUNT];
+    private final Map<View, UnsuppliedAreas> areasByView = new EnumMap<>(View.class);
     private final PathSearch pathSearch;
 
     /** {@code device} is {@link IdIndex#ABSENT} if no modeled device moves. */
@@ -46,6 +49,12 @@ public final class WhatIf {
             graphs[view.ordinal()] = graph;
         }
         return graph;
+    }
+
+    public UnsuppliedAreas.Area getUnsuppliedArea(View view, int node) {
+        return areasByView
+                .computeIfAbsent(view, key -> new UnsuppliedAreas(getGraph(key)))
+                .getArea(node);
     }
 
     public boolean isUncertain(int point) {

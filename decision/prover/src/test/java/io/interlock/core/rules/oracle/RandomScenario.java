@@ -6,19 +6,22 @@ import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.topology.OutstandingCommand.Phase;
+import io.interlock.oracle.TestCommand;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** A seeded random network, with a stream of reading changes and commands. */
 public final class RandomScenario {
     private static final List<Reading> UNKNOWN_POSITIONS =
-            List.of(Reading.INTERMEDIATE, Reading.BAD_QUALITY, Reading.STALE);
+            List.of(Reading.INTERMEDIATE, Reading.INTERMEDIATE, Reading.FAULTY, Reading.BAD_QUALITY, Reading.STALE);
 
     private final SplittableRandom random;
     private final TestNetworkBuilder builder = new TestNetworkBuilder();
     private final int nodeCount;
     private final double unknownProbability;
     private final Scenario scenario;
+    private String silentPoint;
 
     /** Creates a network of 4 to 14 nodes. */
     public RandomScenario(long seed) {
@@ -40,8 +43,22 @@ public final class RandomScenario {
             addEdge(edge, "n" + node, "n" + random.nextInt(Math.max(0, edge < nodeCount ? node - 3 : 0), node));
         }
         addAttachments();
+        boolean hasBypass = random.nextInt(8) == 0;
+        if (hasBypass) {
+            builder.addBreaker("B0", "n0", "n2", Position.OPEN).addDisconnector("Q0", "n0", "n2", Position.OPEN);
+        }
         scenario = new Scenario(builder.buildDefinition());
+        silentPoint = scenario.definition.switches().getFirst().id();
         List.copyOf(scenario.readings.keySet()).forEach(this::randomizeReading);
+        if (hasBypass) {
+            scenario.setReading("B0", Reading.CLOSED).setReading("Q0", Reading.INTERMEDIATE);
+        }
+        for (int count = random.nextInt(-1, 3); count > 0; count--) {
+            scenario.addHold(selectNode());
+        }
+        if (random.nextInt(8) == 0) {
+            scenario.addPortableEarth(selectNode());
+        }
         if (random.nextInt(3) == 0) {
             ReasonCode.RULES.forEach(rule -> scenario.setMode(rule, selectElement(List.of(RuleMode.values()))));
         } else if (random.nextInt(3) == 0) {
@@ -60,6 +77,12 @@ public final class RandomScenario {
         if (random.nextInt(3) == 0) {
             randomizeReading(selectElement(List.copyOf(scenario.readings.keySet())));
         }
+        if (random.nextInt(4) == 0) {
+            // One point at a time is silent, so that permits retain readings.
+            randomizeReading(silentPoint);
+            silentPoint = selectElement(List.copyOf(scenario.readings.keySet()));
+            scenario.setReading(silentPoint, Reading.STALE);
+        }
         if (scenario.outstanding.size() > random.nextInt(1, 12) || scenario.outstanding.size() > 4) {
             TestCommand permit = selectElement(scenario.outstanding);
             scenario.setReading(permit.device(), permit.isClose() ? Reading.CLOSED : Reading.OPEN)
@@ -75,15 +98,21 @@ public final class RandomScenario {
 
     /** Makes a permitted command outstanding, and sometimes a refused one, as an override or a later reading would. */
     public void recordOutcome(TestCommand command, boolean isPermitted) {
-        if (isPermitted || (!isUncertain(command.device()) && random.nextInt(8) == 0)) {
-            scenario.addPermit(command);
+        if ((isPermitted && !hasPermit(command.device()))
+                || (!isUncertain(command.device()) && random.nextInt(8) == 0)) {
+            scenario.addPermit(
+                    command,
+                    selectElement(
+                            List.of(Phase.ISSUED, Phase.ISSUED, Phase.DISPATCHED, Phase.DISPATCHED, Phase.OVERDUE)));
         }
     }
 
     private boolean isUncertain(String device) {
-        return scenario.readings.get(device).isUnknown()
-                || scenario.outstanding.stream()
-                        .anyMatch(permit -> permit.device().equals(device));
+        return scenario.readings.get(device).isUnknown() || hasPermit(device);
+    }
+
+    private boolean hasPermit(String device) {
+        return scenario.outstanding.stream().anyMatch(permit -> permit.device().equals(device));
     }
 
     private void randomizeReading(String point) {
@@ -115,7 +144,7 @@ public final class RandomScenario {
             builder.addSource("G" + count, selectNode(), random.nextBoolean() ? "north" : null);
         }
         for (int count = random.nextInt(4); count > 0; count--) {
-            builder.addLoad("D" + count, selectNode());
+            builder.addLoad("D" + count, selectNode(), random.nextInt(5) == 0);
         }
         for (int count = random.nextInt(4); count > 0; count--) {
             builder.addEarthingSwitch("E" + count, selectNode(), Position.OPEN);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.GridSettings;
 import io.interlock.core.api.Observation;
+import io.interlock.core.api.Permit;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.User;
 import io.interlock.core.format.FormatLevel;
@@ -38,8 +39,11 @@ public sealed interface EntryContent {
      * The first entry of a leader.
      *
      * @param hasJumped whether the leader had no bound on the previous log time, so that any real time may have passed
+     * @param provenLogTimeMs a lower bound on what the clock of the previous term now reads, or 0
      */
-    record NewTerm(boolean hasJumped) implements EntryContent {}
+    record NewTerm(
+            boolean hasJumped,
+            @SinceLevel(value = 2, omittable = true) long provenLogTimeMs) implements EntryContent {}
 
     /** Advances log time only. */
     record Tick() implements EntryContent {}
@@ -108,6 +112,14 @@ public sealed interface EntryContent {
      * An answered request.
      *
      * @param permit the permit that a decision issued, dispatched or voided
+     * @param preempted the other permits that a decision voided
      */
-    record Answer(Receipt receipt, @Nullable PermitRecord permit) implements EntryContent {}
+    record Answer(
+            Receipt receipt,
+            @Nullable PermitRecord permit,
+            @SinceLevel(2) List<Permit> preempted) implements EntryContent {
+        public Answer(Receipt receipt, @Nullable PermitRecord permit) {
+            this(receipt, permit, List.of());
+        }
+    }
 }

@@ -3,8 +3,10 @@ package io.interlock.core.state.table;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.Tag;
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.topology.RetainedReadings.RetainedReading;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ public record NetworkTables(
      * The stored form. Lists without ids follow the indices of {@code model}.
      *
      * @param reportedValues one code for each point, in Base64
+     * @param retainedReadings those that an outstanding permit retains, oldest first
      */
     public record Snapshot(
             EncodedModel model,
@@ -28,7 +31,8 @@ public record NetworkTables(
             List<StationStream> streams,
             List<TrackedPermit> permits,
             List<Tag> tags,
-            List<SensorOutage> outages) {}
+            List<SensorOutage> outages,
+            @SinceLevel(2) List<RetainedReading> retainedReadings) {}
 
     public static NetworkTables createEmpty(CompiledModel model) {
         VersionedTopology grid =
@@ -44,6 +48,7 @@ public record NetworkTables(
                 grid, snapshot.streams(), Base64.getDecoder().decode(snapshot.reportedValues()), logTimeMs);
         PermitTable permits = new PermitTable(grid);
         snapshot.permits().forEach(permits::storePermit);
+        snapshot.retainedReadings().forEach(grid.getTopology().getRetainedReadings()::addEntry);
         return assembleTables(grid, stations, permits, snapshot.tags(), snapshot.outages());
     }
 
@@ -72,7 +77,8 @@ public record NetworkTables(
                 stations.getStreams(),
                 permits.getPermits(),
                 tags.getTags(),
-                outages.getValues());
+                outages.getValues(),
+                grid.listRetainedReadings());
     }
 
     public NetworkTables copy() {
@@ -106,6 +112,17 @@ public record NetworkTables(
 
     public void applyTelemetry(EntryContent.Telemetry telemetry, Transaction transaction) {
         new TelemetryApplier(this, transaction).applyTelemetry(telemetry);
+    }
+
+    /** Keeps the step from {@code previousLogTimeMs} to {@code logTimeMs} from counting as real time, unless it is proven. */
+    public void startTerm(EntryContent.NewTerm newTerm, long previousLogTimeMs, long logTimeMs) {
+        long unprovenMs = logTimeMs - Math.max(previousLogTimeMs, newTerm.provenLogTimeMs());
+        permits.restartTimers(logTimeMs, unprovenMs);
+        if (newTerm.hasJumped()) {
+            stations.excludeJump(logTimeMs - previousLogTimeMs);
+        } else {
+            stations.addClockError(Math.max(0, unprovenMs));
+        }
     }
 
     public void applyRestore(Transaction transaction) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
@@ -49,12 +50,12 @@ public final class PermitTable {
         if (permit.state() == PermitState.ISSUED) {
             return permit.expiresAtLogTimeMs();
         }
-        if (permit.state() == PermitState.DISPATCHED) {
-            return tracked.getDoubtTimeMs();
-        }
-        boolean isLoadBreaking = model.getSwitchKind(model.getPoints().requireIndex(permit.device()))
-                .isLoadBreaking();
-        return isLoadBreaking && !tracked.unprotected() ? tracked.getOperationEndMs() : TimedTable.NEVER;
+        long doubtTimeMs = permit.state() == PermitState.DISPATCHED ? tracked.getDoubtTimeMs() : TimedTable.NEVER;
+        boolean hasWindow = !tracked.isAtOldestLevel()
+                || (permit.state() == PermitState.IN_DOUBT
+                        && model.getSwitchKind(model.getPoints().requireIndex(permit.device()))
+                                .isLoadBreaking());
+        return hasWindow && !tracked.unprotected() ? Math.min(doubtTimeMs, tracked.getWindowEndMs()) : doubtTimeMs;
     }
 
     PermitTable copy(VersionedTopology gridCopy) {
@@ -105,7 +106,7 @@ public final class PermitTable {
             return List.of();
         }
         return grid.getTopology().getOutstanding(device).stream()
-                .filter(OutstandingCommand::dispatched)
+                .filter(OutstandingCommand::isDispatched)
                 .map(outstanding -> requireNonNull(findPermit(outstanding.permitId())))
                 .toList();
     }
@@ -120,7 +121,9 @@ public final class PermitTable {
 
     /** Applies a decision that issued, dispatched or voided a permit. */
     public void applyRecord(PermitRecord record, Transaction transaction) {
-        publishPermit(new TrackedPermit(record, transaction.getLogTimeMs(), false, false), transaction);
+        long checkVersion = transaction.getFormatLevel() == FormatLevel.OLDEST ? 0 : transaction.getVersion() - 1;
+        publishPermit(
+                new TrackedPermit(record, transaction.getLogTimeMs(), false, false, checkVersion, 0), transaction);
     }
 
     /** Replaces the public value of an outstanding permit. */
@@ -138,9 +141,7 @@ public final class PermitTable {
         }
         // Only the epoch that a command names can know whether it was executed.
         switch (epoch == tracked.getDelivery().command().stationEpoch() ? report.status() : CommandStatus.UNKNOWN) {
-            case ACKNOWLEDGED ->
-                permits.putValue(
-                        new TrackedPermit(tracked.record(), tracked.timerStartMs(), true, tracked.unprotected()));
+            case ACKNOWLEDGED -> permits.putValue(tracked.markAcknowledged());
             case NOT_EXECUTED ->
                 changeState(
                         tracked,
@@ -166,7 +167,7 @@ public final class PermitTable {
         }
         for (OutstandingCommand outstanding : List.copyOf(grid.getTopology().getOutstanding(point))) {
             Reading target = outstanding.command().action() == Action.CLOSE ? Reading.CLOSED : Reading.OPEN;
-            if (outstanding.dispatched() && reading == target) {
+            if (outstanding.isDispatched() && reading == target) {
                 TrackedPermit tracked = requireNonNull(findPermit(outstanding.permitId()));
                 if (tracked.acknowledged()) {
                     changeState(tracked, PermitState.COMPLETED, "", transaction);
@@ -181,29 +182,34 @@ public final class PermitTable {
 
     void fireTimers(Transaction transaction) {
         permits.fireTimers(transaction.getLogTimeMs(), tracked -> {
-            switch (tracked.getPermit().state()) {
-                case ISSUED -> changeState(tracked, PermitState.EXPIRED, "", transaction);
-                case DISPATCHED ->
-                    changeState(
-                            tracked,
-                            PermitState.IN_DOUBT,
-                            tracked.acknowledged()
-                                    ? "The device has not reported its target position."
-                                    : "The station has not acknowledged the command.",
-                            transaction);
-                default ->
-                    storePermit(
-                            new TrackedPermit(tracked.record(), tracked.timerStartMs(), tracked.acknowledged(), true));
+            PermitState state = tracked.getPermit().state();
+            if (state == PermitState.ISSUED) {
+                changeState(tracked, PermitState.EXPIRED, "", transaction);
+            } else if (state == PermitState.DISPATCHED && tracked.getDoubtTimeMs() <= transaction.getLogTimeMs()) {
+                changeState(
+                        tracked,
+                        PermitState.IN_DOUBT,
+                        tracked.acknowledged()
+                                ? "The device has not reported its target position."
+                                : "The station has not acknowledged the command.",
+                        transaction);
+            } else {
+                storePermit(tracked.markOverdue());
             }
         });
     }
 
     /** Restarts the timers of dispatched commands. Must precede the timers of a term's first entry. */
-    public void restartTimers(long logTimeMs) {
-        for (TrackedPermit tracked : getPermitsInField()) {
-            permits.putValue(
-                    new TrackedPermit(tracked.record(), logTimeMs, tracked.acknowledged(), tracked.unprotected()));
-        }
+    void restartTimers(long logTimeMs, long unprovenMs) {
+        getPermitsInField().forEach(tracked -> storePermit(tracked.restartTimer(logTimeMs, unprovenMs)));
+    }
+
+    /** Gives the permits of format level 1 an operating window, and lets them retain the readings that are known now. */
+    public void applyUpgrade(Transaction transaction) {
+        getPermits().stream()
+                .filter(TrackedPermit::isAtOldestLevel)
+                .forEach(tracked -> storePermit(tracked.withCheckVersion(transaction.getVersion())));
+        fireTimers(transaction);
     }
 
     /** Voids ISSUED permits, which the lost entries may have used, and puts dispatched ones in doubt. */
@@ -243,13 +249,7 @@ public final class PermitTable {
         }
         if (permit.state().isOutstanding()) {
             permits.putValue(tracked);
-            grid.getTopology()
-                    .putOutstanding(new OutstandingCommand(
-                            permit.id(),
-                            permit.holder(),
-                            command,
-                            permit.state().isInField(),
-                            tracked.unprotected()));
+            grid.getTopology().putOutstanding(tracked.toOutstanding(command));
         } else {
             permits.removeValue(permit.id());
             grid.getTopology().removeOutstanding(command.device(), permit.id());

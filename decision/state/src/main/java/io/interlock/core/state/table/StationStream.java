@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastDataMs the log time at which a snapshot, change or command status was last applied
  * @param watermark the newest watermark of {@code epoch}
  * @param pendingDevices the devices that the station is moving without an outstanding permit
+ * @param clockErrorMs how far the station's clock, extrapolated from {@code watermark}, can be ahead, apart from drift
+ * @param maxCommandDelayMs how long after its deadline the station may still accept a command
  */
 public record StationStream(
         Coverage coverage,
@@ -24,8 +26,11 @@ public record StationStream(
         @Nullable Watermark watermark,
         List<String> gateways,
         List<String> pendingDevices,
-        @SinceLevel(2) @Nullable String activeGateway) {
-    static final StationStream INITIAL = new StationStream(Coverage.NONE, 0, 0, 0, null, List.of(), List.of(), null);
+        @SinceLevel(2) @Nullable String activeGateway,
+        @SinceLevel(2) @Nullable Long clockErrorMs,
+        @SinceLevel(2) long maxCommandDelayMs) {
+    static final StationStream INITIAL =
+            new StationStream(Coverage.NONE, 0, 0, 0, null, List.of(), List.of(), null, null, 0);
 
     /** What the applied reports cover. Only a snapshot leads to {@link #COMPLETE}. */
     public enum Coverage {
@@ -60,6 +65,31 @@ public record StationStream(
         return watermark == null ? -1 : logTimeMs - watermark.logTimeMs();
     }
 
+    /** Returns how much later than intended a deadline that is extrapolated at {@code logTimeMs} can take effect. */
+    public long getDeadlineErrorMs(long logTimeMs) {
+        long ageMs = getAgeMs(logTimeMs);
+        return maxCommandDelayMs
+                + (clockErrorMs == null
+                        ? ageMs
+                        : Math.min(ageMs, clockErrorMs + ageMs / TrackedPermit.CLOCK_RATE_DIVISOR));
+    }
+
+    StationStream addClockError(long errorMs) {
+        return clockErrorMs == null
+                ? this
+                : new StationStream(
+                        coverage,
+                        epoch,
+                        sequence,
+                        lastDataMs,
+                        watermark,
+                        gateways,
+                        pendingDevices,
+                        activeGateway,
+                        clockErrorMs + errorMs,
+                        maxCommandDelayMs);
+    }
+
     /** Returns the first log time at which the readings are too old. */
     long getStaleTimeMs() {
         return watermark == null ? Long.MIN_VALUE : watermark.logTimeMs() + StationLink.MAX_AGE_MS + 1;
@@ -67,16 +97,44 @@ public record StationStream(
 
     StationStream withCoverage(Coverage newCoverage) {
         return new StationStream(
-                newCoverage, epoch, sequence, lastDataMs, watermark, gateways, pendingDevices, activeGateway);
+                newCoverage,
+                epoch,
+                sequence,
+                lastDataMs,
+                watermark,
+                gateways,
+                pendingDevices,
+                activeGateway,
+                clockErrorMs,
+                maxCommandDelayMs);
     }
 
     StationStream withWatermark(Watermark newWatermark) {
         return new StationStream(
-                coverage, epoch, sequence, lastDataMs, newWatermark, gateways, pendingDevices, activeGateway);
+                coverage,
+                epoch,
+                sequence,
+                lastDataMs,
+                newWatermark,
+                gateways,
+                pendingDevices,
+                activeGateway,
+                clockErrorMs,
+                maxCommandDelayMs);
     }
 
     StationStream withActiveGateway(String gateway) {
-        return new StationStream(coverage, epoch, sequence, lastDataMs, watermark, gateways, pendingDevices, gateway);
+        return new StationStream(
+                coverage,
+                epoch,
+                sequence,
+                lastDataMs,
+                watermark,
+                gateways,
+                pendingDevices,
+                gateway,
+                clockErrorMs,
+                maxCommandDelayMs);
     }
 
     StationStream withLink(String gateway, boolean isUp) {
@@ -95,6 +153,8 @@ public record StationStream(
                 watermark,
                 List.copyOf(linked),
                 pendingDevices,
-                isUp || !gateway.equals(activeGateway) ? activeGateway : null);
+                isUp || !gateway.equals(activeGateway) ? activeGateway : null,
+                clockErrorMs,
+                maxCommandDelayMs);
     }
 }

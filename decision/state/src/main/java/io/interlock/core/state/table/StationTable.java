@@ -124,6 +124,7 @@ public final class StationTable {
         }
         reportedCodes[point] = (byte) STORED_READINGS.indexOf(reading);
         grid.updateReading(point, computeEffectiveReading(point), transaction);
+        grid.getTopology().getRetainedReadings().recordReport(point, reading);
     }
 
     void setStream(int station, StationStream stream, Transaction transaction) {
@@ -140,6 +141,11 @@ public final class StationTable {
             for (int point : model.getStationPoints(station)) {
                 grid.updateReading(point, computeEffectiveReading(point), transaction);
             }
+        }
+        for (String device : stream.pendingDevices()) {
+            grid.getTopology()
+                    .getRetainedReadings()
+                    .recordReport(model.getPoints().requireIndex(device), Reading.COMMAND_PENDING);
         }
         if (affectsReadings
                 || !stream.gateways().equals(previous.gateways())
@@ -174,13 +180,20 @@ public final class StationTable {
      * Keeps a jump of log time out of the command deadlines that are extrapolated from watermarks. The jump may have
      * taken no real time, so each station's clock sample moves back by {@code jumpMs}.
      */
-    public void excludeJump(long jumpMs) {
+    void excludeJump(long jumpMs) {
         for (int station = 0; station < streams.length; station++) {
             Watermark watermark = streams[station].watermark();
             if (watermark != null) {
                 streams[station] = streams[station].withWatermark(
                         new Watermark(watermark.term(), watermark.logTimeMs(), watermark.stationClockMs() - jumpMs));
             }
+        }
+    }
+
+    /** Records that log time may have advanced by {@code errorMs} more than the stations' clocks. */
+    void addClockError(long errorMs) {
+        for (int station = 0; station < streams.length; station++) {
+            streams[station] = streams[station].addClockError(errorMs);
         }
     }
 

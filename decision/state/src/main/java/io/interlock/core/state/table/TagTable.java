@@ -2,9 +2,12 @@ package io.interlock.core.state.table;
 
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.log.AlarmChange;
+import io.interlock.core.topology.Hold;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -19,7 +22,6 @@ public final class TagTable {
     private final Map<String, Tag> tags = new LinkedHashMap<>();
     private final Int2ObjectOpenHashMap<List<Tag>> tagsByDevice = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<List<Tag>> holdsBySection = new Int2ObjectOpenHashMap<>();
-    private int @Nullable [] heldSections;
 
     TagTable(VersionedTopology grid) {
         this.grid = grid;
@@ -64,14 +66,6 @@ public final class TagTable {
         return holdsBySection.getOrDefault(section, List.of());
     }
 
-    /** Returns the sections with a hold in ascending order. The caller must not modify the array. */
-    public int[] getHeldSections() {
-        if (heldSections == null) {
-            heldSections = holdsBySection.keySet().intStream().sorted().toArray();
-        }
-        return heldSections;
-    }
-
     /** Adds or updates {@code tag}, or removes it if it has no owner. A change of owners keeps section versions. */
     public void applyTag(Tag tag, Transaction transaction) {
         if (tag.owners().isEmpty() || !tags.containsKey(tag.id())) {
@@ -80,6 +74,9 @@ public final class TagTable {
                 grid.markPointChanged(target, transaction);
             } else {
                 grid.markNodeChanged(target, transaction);
+            }
+            if (tag.warning() != null) {
+                transaction.changeAlarm(createAlarmChange(tag));
             }
         }
         storeTag(tag);
@@ -92,8 +89,14 @@ public final class TagTable {
         switch (tag.kind()) {
             case DO_NOT_OPERATE -> updateIndex(tagsByDevice, target, tag);
             case HOLD -> {
-                updateIndex(holdsBySection, grid.getModel().getNodeSection(target), tag);
-                heldSections = null;
+                int section = grid.getModel().getNodeSection(target);
+                updateIndex(holdsBySection, section, tag);
+                grid.getTopology()
+                        .setHolds(
+                                section,
+                                getHolds(section).stream()
+                                        .map(hold -> new Hold(hold.id(), hold.owners(), hold.note()))
+                                        .toList());
             }
             case PORTABLE_EARTH -> {
                 if (tag.owners().isEmpty()) {
@@ -103,6 +106,17 @@ public final class TagTable {
                 }
             }
         }
+    }
+
+    /** The alarm of an unsafe portable earth lasts as long as its record. */
+    private static AlarmChange createAlarmChange(Tag earth) {
+        String message = "Portable earth " + earth.id() + " is applied where earthing was refused. " + earth.warning();
+        return new AlarmChange(
+                AlarmCode.PORTABLE_EARTH_UNSAFE,
+                earth.stations().getFirst(),
+                List.of(),
+                List.of(earth.id()),
+                earth.owners().isEmpty() ? null : message);
     }
 
     private static void updateIndex(Int2ObjectOpenHashMap<List<Tag>> index, int key, Tag tag) {

@@ -1,5 +1,6 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.log.EntryContent;
@@ -11,6 +12,7 @@ import io.interlock.core.telemetry.StationReport.Snapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Applies logged telemetry, which the leader has already validated and deduplicated, to readings and permits. */
 final class TelemetryApplier {
@@ -61,7 +63,9 @@ final class TelemetryApplier {
                 report.watermark() == null && isSameEpoch ? previous.watermark() : report.watermark(),
                 previous.gateways(),
                 snapshot == null ? previous.pendingDevices() : findPendingDevices(snapshot, previous),
-                previous.activeGateway());
+                previous.activeGateway(),
+                computeClockErrorMs(report, previous),
+                snapshot == null ? previous.maxCommandDelayMs() : snapshot.maxCommandDelayMs());
         stations.setStream(station, stream, transaction);
         if (snapshot != null || report.watermark() != null) {
             // Either one restates every reading, which completes a command whose acknowledgement came after the move.
@@ -69,6 +73,14 @@ final class TelemetryApplier {
                 permits.applyReading(device, stations.getReported(device), transaction);
             }
         }
+    }
+
+    /** The station read its clock between the time of the watermark and now. */
+    private @Nullable Long computeClockErrorMs(StationReport report, StationStream previous) {
+        if (report.watermark() == null || transaction.getFormatLevel() == FormatLevel.OLDEST) {
+            return previous.clockErrorMs();
+        }
+        return transaction.getLogTimeMs() - report.watermark().logTimeMs();
     }
 
     private void applySnapshot(int station, Snapshot snapshot, boolean bridgesGap) {

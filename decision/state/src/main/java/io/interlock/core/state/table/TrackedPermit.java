@@ -4,21 +4,33 @@ import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.format.SinceLevel;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.log.PermitRecord.Delivery;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.topology.OutstandingCommand;
+import io.interlock.core.topology.OutstandingCommand.Phase;
 
 /**
  * An outstanding permit with its progress in the field.
  *
  * @param timerStartMs the log time of the dispatch or of the current term's start, whichever is later: log time may
  *     jump between terms, so only an interval within one term proves that real time has passed
- * @param unprotected whether the command can no longer be under way
+ * @param unprotected whether the operating window has ended
+ * @param checkVersion the network version of the last check; 0 at format level 1, where no reading is retained
+ * @param creditedMs the time that provably passed between the dispatch and {@code timerStartMs}
  */
-public record TrackedPermit(PermitRecord record, long timerStartMs, boolean acknowledged, boolean unprotected) {
+public record TrackedPermit(
+        PermitRecord record,
+        long timerStartMs,
+        boolean acknowledged,
+        boolean unprotected,
+        @SinceLevel(2) long checkVersion,
+        @SinceLevel(2) long creditedMs) {
     /** Allows for log time that runs up to 2% faster than a station's clock. */
-    private static final long CLOCK_RATE_DIVISOR = 50;
+    static final long CLOCK_RATE_DIVISOR = 50;
     /** The longest wait for a command whose epoch has ended, which no later epoch accepts. */
     private static final long ENDED_EPOCH_WAIT_MS = 60_000;
 
@@ -50,12 +62,48 @@ public record TrackedPermit(PermitRecord record, long timerStartMs, boolean ackn
     }
 
     /** Returns the log time at which the deadline and the operating time have both provably passed. */
-    long getOperationEndMs() {
-        return addInterval(getDelivery().deadlineBoundMs() + getDelivery().operatingTimeMs());
+    public long getWindowEndMs() {
+        return addInterval(getDelivery().deadlineBoundMs() + getDelivery().operatingTimeMs()) - creditedMs;
     }
 
     TrackedPermit withRecord(PermitRecord newRecord) {
-        return new TrackedPermit(newRecord, timerStartMs, acknowledged, unprotected);
+        return new TrackedPermit(newRecord, timerStartMs, acknowledged, unprotected, checkVersion, creditedMs);
+    }
+
+    TrackedPermit markAcknowledged() {
+        return new TrackedPermit(record, timerStartMs, true, unprotected, checkVersion, creditedMs);
+    }
+
+    TrackedPermit markOverdue() {
+        return new TrackedPermit(record, timerStartMs, acknowledged, true, checkVersion, creditedMs);
+    }
+
+    TrackedPermit withCheckVersion(long version) {
+        return new TrackedPermit(record, timerStartMs, acknowledged, unprotected, version, creditedMs);
+    }
+
+    /** Credits the time up to {@code logTimeMs}, except {@code unprovenMs}, to the operating window. */
+    TrackedPermit restartTimer(long logTimeMs, long unprovenMs) {
+        long totalMs = isAtOldestLevel() ? 0 : creditedMs + logTimeMs - unprovenMs - timerStartMs;
+        return new TrackedPermit(record, logTimeMs, acknowledged, unprotected, checkVersion, totalMs);
+    }
+
+    /** At format level 1, a permit must be treated as on a replica of release 1.0.0. */
+    public boolean isAtOldestLevel() {
+        return checkVersion == 0;
+    }
+
+    OutstandingCommand toOutstanding(Command command) {
+        Permit permit = getPermit();
+        boolean isInField = permit.state().isInField();
+        Phase dispatchedPhase = unprotected ? Phase.OVERDUE : Phase.DISPATCHED;
+        return new OutstandingCommand(
+                permit.id(),
+                permit.holder(),
+                command,
+                isInField ? dispatchedPhase : Phase.ISSUED,
+                isAtOldestLevel() ? OutstandingCommand.NO_RETENTION : checkVersion,
+                isInField ? getWindowEndMs() : 0);
     }
 
     private long addInterval(long realTimeMs) {

@@ -3,6 +3,8 @@ package io.interlock.core.state.table;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.topology.OutstandingCommand;
+import io.interlock.core.topology.RetainedReadings.RetainedReading;
 import io.interlock.core.topology.TopologyState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -36,7 +38,16 @@ public final class VersionedTopology {
             int previous = migration.getPreviousSection(section);
             versions[section] = previous == IdIndex.ABSENT ? version : sectionVersions[previous];
         }
-        return new VersionedTopology(next, migration.createTopology(), versions);
+        TopologyState nextTopology = migration.createTopology();
+        for (RetainedReading retained : listRetainedReadings()) {
+            int point = compiled.findEqualPoint(retained.point(), next);
+            if (point != IdIndex.ABSENT) {
+                nextTopology
+                        .getRetainedReadings()
+                        .addEntry(new RetainedReading(point, retained.reading(), retained.lossVersion()));
+            }
+        }
+        return new VersionedTopology(next, nextTopology, versions);
     }
 
     public CompiledModel getCompiledModel() {
@@ -59,11 +70,21 @@ public final class VersionedTopology {
         return new LongArrayList(sectionVersions);
     }
 
+    /** Lists the readings that any outstanding permit retains, oldest first. */
+    List<RetainedReading> listRetainedReadings() {
+        long oldestVersion = topology.listOutstanding().stream()
+                .mapToLong(OutstandingCommand::checkVersion)
+                .min()
+                .orElse(OutstandingCommand.NO_RETENTION);
+        return topology.getRetainedReadings().listEntries(oldestVersion).reversed();
+    }
+
     /** Sets an effective reading. A change from one cause of "unknown" to another keeps the section versions. */
     void updateReading(int point, Reading reading, Transaction transaction) {
         Reading previous = topology.getReading(point);
         if (previous != reading) {
             topology.setReading(point, reading);
+            topology.getRetainedReadings().recordChange(point, previous, reading, transaction.getVersion());
             boolean isIgnored = !model.isSwitch(point) && topology.isOutOfService(point);
             if (!(previous.isUnknown() && reading.isUnknown()) && !isIgnored) {
                 markPointChanged(point, transaction);

@@ -1,0 +1,6 @@
+package io.interlock.core.topology;
+
+import java.util.List;
+
+/** A HOLD tag, as a reason names it. */
+public record Hold(String tagId, List<String> owners, String note) {}

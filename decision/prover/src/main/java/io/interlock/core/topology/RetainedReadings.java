@@ -1,0 +1,76 @@
+package io.interlock.core.topology;
+
+import io.interlock.core.kernel.network.Reading;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntBidirectionalIterator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last known value of each point that turned unknown without evidence of a change. A permit retains the values that
+ * were lost after its last check, so one table serves all permits and an update costs O(1).
+ */
+public final class RetainedReadings {
+    /** In ascending order of {@link RetainedReading#lossVersion}. */
+    private final Int2ObjectLinkedOpenHashMap<RetainedReading> entriesByPoint;
+
+    /** {@code point} read {@code reading} until the log entry {@code lossVersion} made it unknown. */
+    public record RetainedReading(int point, Reading reading, long lossVersion) {}
+
+    RetainedReadings() {
+        entriesByPoint = new Int2ObjectLinkedOpenHashMap<>();
+    }
+
+    RetainedReadings(RetainedReadings original) {
+        entriesByPoint = original.entriesByPoint.clone();
+    }
+
+    /** Records that the effective reading of {@code point} changed at {@code version}. */
+    public void recordChange(int point, Reading previous, Reading reading, long version) {
+        if (!reading.isUnknown() || indicatesChange(reading)) {
+            entriesByPoint.remove(point);
+        } else if (!previous.isUnknown()) {
+            addEntry(new RetainedReading(point, previous, version));
+        }
+    }
+
+    /** Discards the value of {@code point} if {@code reported}, however old, contradicts it. */
+    public void recordReport(int point, Reading reported) {
+        RetainedReading entry = entriesByPoint.get(point);
+        if (entry != null && (reported.isUnknown() ? indicatesChange(reported) : reported != entry.reading())) {
+            entriesByPoint.remove(point);
+        }
+    }
+
+    /** {@code entry} must not be older than any other. */
+    public void addEntry(RetainedReading entry) {
+        entriesByPoint.putAndMoveToLast(entry.point(), entry);
+    }
+
+    /** Returns the value of the unknown {@code point} for a permit with {@code checkVersion}, or null. */
+    public @Nullable Reading findReading(int point, long checkVersion) {
+        RetainedReading entry = entriesByPoint.get(point);
+        return entry != null && entry.lossVersion() > checkVersion ? entry.reading() : null;
+    }
+
+    /** Lists the entries that a permit with {@code checkVersion} retains, newest first. */
+    public List<RetainedReading> listEntries(long checkVersion) {
+        List<RetainedReading> entries = new ArrayList<>();
+        if (!entriesByPoint.isEmpty()) {
+            IntBidirectionalIterator points = entriesByPoint.keySet().iterator(entriesByPoint.lastIntKey());
+            while (points.hasPrevious()) {
+                RetainedReading entry = entriesByPoint.get(points.previousInt());
+                if (entry.lossVersion() <= checkVersion) {
+                    break;
+                }
+                entries.add(entry);
+            }
+        }
+        return entries;
+    }
+
+    private static boolean indicatesChange(Reading reading) {
+        return reading.isInTravel() || reading == Reading.FAULTY || reading == Reading.UNCONFIRMED;
+    }
+}
