@@ -2,8 +2,8 @@ package io.interlock.simulator;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.station.GatewayAddress;
 import io.interlock.transport.Addresses;
-import io.interlock.transport.Identity;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +23,6 @@ public record SimulatorConfiguration(
         @Nullable Grid grid,
         List<HostedStation> stations,
         @Nullable Path recordFile) {
-    /** The identity of every simulator process on the link to the grid process. */
-    public static final Identity IDENTITY = new Identity(Identity.Role.SIMULATOR, "simulator");
 
     public SimulatorConfiguration {
         if (grid == null && stations.isEmpty()) {
@@ -44,7 +42,7 @@ public record SimulatorConfiguration(
      * The physical model of the whole grid, and the control API.
      *
      * @param stateFile stores the device positions across restarts
-     * @param controlAddress {@code host:port}; plain HTTP on loopback, otherwise HTTPS as {@link #IDENTITY}
+     * @param controlAddress {@code host:port}; plain HTTP on loopback, otherwise HTTPS as the simulator's identity
      * @param updateRate the initial total of updates per second, over all stations
      */
     public record Grid(
@@ -68,10 +66,9 @@ public record SimulatorConfiguration(
      * @param iec104 makes the station listen for its gateways with IEC 60870-5-104, instead of dialing them
      */
     public record HostedStation(
-            String id, List<Gateway> gateways, @Nullable Iec104 iec104) {}
-
-    /** A gateway, and the {@code host:port} at which it accepts stations. */
-    public record Gateway(String id, String address) {}
+            String id,
+            List<GatewayAddress> gateways,
+            @Nullable Iec104 iec104) {}
 
     /** The {@code host:port} of an IEC 104 station, the CSV file with its addresses, and its deviations. */
     public record Iec104(String listenAddress, Path pointListFile, Set<OutstationBehavior> behaviors) {}

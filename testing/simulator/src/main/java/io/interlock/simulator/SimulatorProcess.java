@@ -15,8 +15,8 @@ import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.simulator.recording.FieldEvent;
 import io.interlock.simulator.recording.RecordFile;
 import io.interlock.simulator.station.ProtobufStationDriver;
+import io.interlock.simulator.station.ProtocolDriver;
 import io.interlock.simulator.station.Station;
-import io.interlock.simulator.station.StationDriver;
 import io.interlock.simulator.station.StationHost;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Identity;
@@ -100,11 +100,11 @@ public final class SimulatorProcess implements AutoCloseable {
 
         ControlServer server = new ControlServer(field, environment.loop(), grid.controlToken());
         closeActions.push(server::close);
-        server.listen(grid.controlAddress(), locateTlsFiles(SimulatorConfiguration.IDENTITY));
+        server.listen(grid.controlAddress(), locateTlsFiles(SimulatorEnvironment.IDENTITY));
     }
 
     private void startStations(List<HostedStation> stations) {
-        Map<String, Function<Station, StationDriver>> driverFactories =
+        Map<String, Function<Station, ProtocolDriver>> driverFactories =
                 stations.parallelStream().collect(Collectors.toMap(HostedStation::id, this::createDriverFactory));
         int threadCount = Math.min(
                 Math.ceilDiv(stations.size(), STATIONS_PER_THREAD),
@@ -120,7 +120,7 @@ public final class SimulatorProcess implements AutoCloseable {
         }
     }
 
-    private Function<Station, StationDriver> createDriverFactory(HostedStation hosted) {
+    private Function<Station, ProtocolDriver> createDriverFactory(HostedStation hosted) {
         NettyNetwork network =
                 NettyNetwork.createWithTls(locateTlsFiles(new Identity(Identity.Role.STATION, hosted.id())));
         SimulatorConfiguration.Iec104 iec104 = hosted.iec104();
@@ -142,7 +142,7 @@ public final class SimulatorProcess implements AutoCloseable {
     }
 
     private SimulatorEnvironment createEnvironment(String threadName) {
-        Network network = NettyNetwork.createWithTls(locateTlsFiles(SimulatorConfiguration.IDENTITY));
+        Network network = NettyNetwork.createWithTls(locateTlsFiles(SimulatorEnvironment.IDENTITY));
         return new SimulatorEnvironment(
                 startLoop(threadName), network, configuration.gridAddress(), new SplittableRandom(), eventListener);
     }

@@ -31,11 +31,11 @@ import io.interlock.protocol.station.Command;
 import io.interlock.protocol.station.CommandUpdate;
 import io.interlock.protocol.station.StationProtocol;
 import io.interlock.protocol.station.SwitchState;
-import io.interlock.simulator.SimulatorConfiguration.Gateway;
 import io.interlock.simulator.grid.Field;
 import io.interlock.simulator.grid.PointCatalog;
 import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.simulator.recording.FieldEvent;
+import io.interlock.simulator.station.GatewayAddress;
 import io.interlock.simulator.station.ProtobufStationDriver;
 import io.interlock.simulator.station.StationHost;
 import io.interlock.transport.Framing;
@@ -346,14 +346,14 @@ class FieldTest {
         StationHost.start(
                 createEnvironment(stationProcess),
                 List.of("A"),
-                station -> new ProtobufStationDriver(station, network, List.of(new Gateway("g1", "g1:1"))));
+                station -> new ProtobufStationDriver(station, network, List.of(new GatewayAddress("g1", "g1:1"))));
         runForMs(500);
     }
 
     private SimulatorEnvironment createEnvironment(SimulatedProcess process) {
         return new SimulatorEnvironment(
                 process,
-                process.createNetwork(SimulatorConfiguration.IDENTITY),
+                process.createNetwork(SimulatorEnvironment.IDENTITY),
                 "grid:1",
                 world.createRandom(),
                 events::add);

@@ -8,6 +8,7 @@ import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.simulator.SimulatorConfiguration.Grid;
 import io.interlock.simulator.SimulatorConfiguration.HostedStation;
+import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.transport.Identity;
 import io.interlock.transport.TestCertificates;
 import java.io.IOException;
@@ -49,7 +50,7 @@ class SimulatorProcessTest {
                         .addSensor("V", "d")
                         .buildDefinition());
         TestCertificates certificates = new TestCertificates(directory);
-        certificates.writeFiles(SimulatorConfiguration.IDENTITY);
+        certificates.writeFiles(SimulatorEnvironment.IDENTITY);
         certificates.writeFiles(new Identity(Identity.Role.STATION, "A"));
 
         configuration = new SimulatorConfiguration(

@@ -12,7 +12,7 @@ import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.server.http.HttpSettings;
 import io.interlock.server.process.ClusterBootstrap;
 import io.interlock.server.process.ReplicaConfiguration;
-import io.interlock.simulator.SimulatorConfiguration;
+import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.transport.Identity;
 import io.interlock.transport.TlsFiles;
 import java.nio.file.Files;
@@ -160,7 +160,7 @@ public final class ClusterInitializer {
         if (deployment.simulator() != null) {
             issuer.writeTlsFiles(
                     tlsDirectory,
-                    List.of(SimulatorConfiguration.IDENTITY),
+                    List.of(SimulatorEnvironment.IDENTITY),
                     List.of(deployment.simulator().hostName()));
         }
     }

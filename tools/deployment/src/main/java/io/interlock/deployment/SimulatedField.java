@@ -8,6 +8,7 @@ import io.interlock.protocol.codec.FileAccess;
 import io.interlock.protocol.codec.Json;
 import io.interlock.simulator.SimulatorConfiguration;
 import io.interlock.simulator.SimulatorConfiguration.HostedStation;
+import io.interlock.simulator.station.GatewayAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -60,8 +61,7 @@ public final class SimulatedField {
                 .mapToObj(index -> new HostedStation(
                         model.stations().get(index).id(),
                         deployment.getGatewaysOfStation(index).stream()
-                                .map(gateway ->
-                                        new SimulatorConfiguration.Gateway(gateway.id(), gateway.getLinkAddress()))
+                                .map(gateway -> new GatewayAddress(gateway.id(), gateway.getLinkAddress()))
                                 .toList(),
                         null))
                 .toList();

@@ -18,14 +18,14 @@ final class Disturbances {
     private static final int BREAKERS_PER_BURST = 8;
 
     private final SimulatorEnvironment environment;
-    private final Equipment equipment;
+    private final FieldEquipment equipment;
     private final List<Device> breakers;
     private final Map<String, Cancellable> chatterTimers = new HashMap<>();
     private Cancellable cycleTimer = () -> {};
     private long lastCycleTimeNs;
     private double dueCycleCount;
 
-    Disturbances(SimulatorEnvironment environment, PointCatalog catalog, Equipment equipment) {
+    Disturbances(SimulatorEnvironment environment, PointCatalog catalog, FieldEquipment equipment) {
         this.environment = environment;
         this.equipment = equipment;
         breakers = catalog.getDevices().stream()

@@ -29,7 +29,7 @@ final class Drives {
     private static final int MAX_SYNCHRONIZER_WAIT_MS = 4000;
 
     private final SimulatorEnvironment environment;
-    private final Equipment equipment;
+    private final FieldEquipment equipment;
     private final StationRegistry stations;
     private final boolean isManual;
     private final AccidentLog accidentLog = new AccidentLog();
@@ -55,7 +55,7 @@ final class Drives {
         }
     }
 
-    Drives(SimulatorEnvironment environment, Equipment equipment, StationRegistry stations, boolean isManual) {
+    Drives(SimulatorEnvironment environment, FieldEquipment equipment, StationRegistry stations, boolean isManual) {
         this.environment = environment;
         this.equipment = equipment;
         this.stations = stations;

@@ -46,7 +46,7 @@ public final class Field {
     private final EventLoop loop;
     private final PointCatalog catalog;
     private final StationRegistry stations;
-    private final Equipment equipment;
+    private final FieldEquipment equipment;
     private final Drives drives;
     private final Disturbances disturbances;
     private final Outages outages;
@@ -64,7 +64,7 @@ public final class Field {
         this.catalog = catalog;
         loop = environment.loop();
         stations = new StationRegistry(loop, catalog, this::prepareStationStart);
-        equipment = new Equipment(catalog, storedValues, isManual, environment, stations::publishValue);
+        equipment = new FieldEquipment(catalog, storedValues, isManual, environment, stations::publishValue);
         drives = new Drives(environment, equipment, stations, isManual);
         disturbances = new Disturbances(environment, catalog, equipment);
         outages = new Outages(

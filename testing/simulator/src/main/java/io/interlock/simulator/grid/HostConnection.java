@@ -1,9 +1,9 @@
 package io.interlock.simulator.grid;
 
 import io.interlock.protocol.codec.BinaryCodec;
-import io.interlock.simulator.SimulatorConfiguration;
 import io.interlock.simulator.link.GridToHost;
 import io.interlock.simulator.link.HostToGrid;
+import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.EventLoop;
@@ -38,7 +38,7 @@ final class HostConnection implements ConnectionHandler {
 
     @Override
     public void onOpen(Connection openedConnection) {
-        if (SimulatorConfiguration.IDENTITY.equals(openedConnection.getPeer())) {
+        if (SimulatorEnvironment.IDENTITY.equals(openedConnection.getPeer())) {
             connection = openedConnection;
         } else {
             openedConnection.close("peer " + openedConnection.getPeer() + " is not a simulator");

@@ -7,8 +7,8 @@ import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.iec104.pointlist.PointList.StationAddresses;
+import io.interlock.simulator.station.ProtocolDriver;
 import io.interlock.simulator.station.Station;
-import io.interlock.simulator.station.StationDriver;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.Network;
 import java.time.InstantSource;
@@ -21,7 +21,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A controlled IEC 60870-5-104 station whose time tags are in UTC, with any set of {@link OutstationBehavior}s. */
-public final class Iec104StationDriver implements StationDriver {
+public final class Iec104StationDriver implements ProtocolDriver {
     private static final long MAX_HIDDEN_TRAVEL_NS = SECONDS.toNanos(15);
 
     private final Station station;

@@ -2,6 +2,7 @@ package io.interlock.simulator.link;
 
 import io.interlock.simulator.recording.FieldEvent;
 import io.interlock.transport.EventLoop;
+import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -17,4 +18,7 @@ public record SimulatorEnvironment(
         Network network,
         String gridAddress,
         RandomGenerator random,
-        Consumer<FieldEvent> eventListener) {}
+        Consumer<FieldEvent> eventListener) {
+    /** The identity of every simulator process on the link to the grid process. */
+    public static final Identity IDENTITY = new Identity(Identity.Role.SIMULATOR, "simulator");
+}

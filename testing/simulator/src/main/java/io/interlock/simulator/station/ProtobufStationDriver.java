@@ -11,7 +11,6 @@ import io.interlock.protocol.station.Snapshot;
 import io.interlock.protocol.station.StationMessage;
 import io.interlock.protocol.station.StationProtocol;
 import io.interlock.protocol.station.Subscribe;
-import io.interlock.simulator.SimulatorConfiguration.Gateway;
 import io.interlock.simulator.link.GridToHost;
 import io.interlock.simulator.recording.FieldEvent;
 import io.interlock.transport.Cancellable;
@@ -30,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The station side of {@code station_link.proto}: one numbered stream of events, sent to each gateway. */
-public final class ProtobufStationDriver implements StationDriver {
+public final class ProtobufStationDriver implements ProtocolDriver {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProtobufStationDriver.class);
     private static final Framing FRAMING = Framing.ofLengthPrefix(StationProtocol.MAX_FRAME_BYTES);
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -48,10 +47,10 @@ public final class ProtobufStationDriver implements StationDriver {
     private long lastSequence;
 
     /** Dials {@code gateways} on {@code network}, which has the identity of {@code station}. */
-    public ProtobufStationDriver(Station station, Network network, List<Gateway> gateways) {
+    public ProtobufStationDriver(Station station, Network network, List<GatewayAddress> gateways) {
         this.station = station;
         commands = new CommandProcessor(station, this::emitCommandUpdate);
-        for (Gateway gateway : gateways) {
+        for (GatewayAddress gateway : gateways) {
             GatewayLink link = new GatewayLink(gateway.id());
             links.add(link);
             Identity peer = new Identity(Identity.Role.GATEWAY, gateway.id());

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * One run of a substation's telecontrol unit, from start to stop: its point image, epoch and clock, and the voltage
- * noise and position refreshes that it emits. A {@link StationDriver} supplies the protocol.
+ * noise and position refreshes that it emits. A {@link ProtocolDriver} supplies the protocol.
  */
 public final class Station {
     private static final long NOISE_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -33,7 +33,7 @@ public final class Station {
     private final int[] sensorIndexes;
     private final long epoch;
     private final long clockOriginNs;
-    private final StationDriver driver;
+    private final ProtocolDriver driver;
     private Conditions conditions;
     private Cancellable noiseTimer = () -> {};
     private long lastNoiseTimeNs;
@@ -45,7 +45,7 @@ public final class Station {
             GridToHost.Start start,
             SimulatorEnvironment environment,
             GridLink gridLink,
-            Function<Station, StationDriver> driverFactory) {
+            Function<Station, ProtocolDriver> driverFactory) {
         this.id = id;
         this.environment = environment;
         this.gridLink = gridLink;
@@ -109,7 +109,7 @@ public final class Station {
         environment.eventListener().accept(event);
     }
 
-    StationDriver getDriver() {
+    ProtocolDriver getDriver() {
         return driver;
     }
 

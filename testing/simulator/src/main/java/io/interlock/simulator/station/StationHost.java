@@ -1,7 +1,6 @@
 package io.interlock.simulator.station;
 
 import io.interlock.protocol.codec.BinaryCodec;
-import io.interlock.simulator.SimulatorConfiguration;
 import io.interlock.simulator.link.GridToHost;
 import io.interlock.simulator.link.HostToGrid;
 import io.interlock.simulator.link.SimulatorEnvironment;
@@ -28,13 +27,15 @@ public final class StationHost implements ConnectionHandler {
 
     private final SimulatorEnvironment environment;
     private final List<String> stationIds;
-    private final Function<Station, StationDriver> driverFactory;
+    private final Function<Station, ProtocolDriver> driverFactory;
     private final @Nullable Station[] stations;
     private @Nullable GridLink gridLink;
     private String lastCloseReason = "";
 
     private StationHost(
-            SimulatorEnvironment environment, List<String> stationIds, Function<Station, StationDriver> driverFactory) {
+            SimulatorEnvironment environment,
+            List<String> stationIds,
+            Function<Station, ProtocolDriver> driverFactory) {
         this.environment = environment;
         this.stationIds = stationIds;
         this.driverFactory = driverFactory;
@@ -43,12 +44,14 @@ public final class StationHost implements ConnectionHandler {
 
     /** Connects to the grid. {@code driverFactory} is called each time that a station starts. */
     public static Cancellable start(
-            SimulatorEnvironment environment, List<String> stationIds, Function<Station, StationDriver> driverFactory) {
+            SimulatorEnvironment environment,
+            List<String> stationIds,
+            Function<Station, ProtocolDriver> driverFactory) {
         return Reconnector.start(
                 environment.network(),
                 environment.loop(),
                 environment.gridAddress(),
-                SimulatorConfiguration.IDENTITY,
+                SimulatorEnvironment.IDENTITY,
                 GridToHost.FRAMING,
                 RETRY_DELAY_NS,
                 new StationHost(environment, stationIds, driverFactory));

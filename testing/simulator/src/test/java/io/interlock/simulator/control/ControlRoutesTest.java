@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.testing.MutationFuzzer;
-import io.interlock.simulator.SimulatorConfiguration;
 import io.interlock.simulator.grid.Field;
 import io.interlock.simulator.grid.PointCatalog;
 import io.interlock.simulator.link.SimulatorEnvironment;
@@ -49,7 +48,7 @@ class ControlRoutesTest {
         SimulatedProcess process = world.startProcess("grid");
         var environment = new SimulatorEnvironment(
                 process,
-                process.createNetwork(SimulatorConfiguration.IDENTITY),
+                process.createNetwork(SimulatorEnvironment.IDENTITY),
                 "grid:1",
                 world.createRandom(),
                 event -> {});

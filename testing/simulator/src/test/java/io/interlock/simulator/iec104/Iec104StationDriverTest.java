@@ -17,7 +17,6 @@ import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.iec104.link.LinkParameters;
 import io.interlock.iec104.pointlist.PointListGenerator;
-import io.interlock.simulator.SimulatorConfiguration;
 import io.interlock.simulator.grid.Field;
 import io.interlock.simulator.grid.PointCatalog;
 import io.interlock.simulator.link.SimulatorEnvironment;
@@ -57,7 +56,7 @@ class Iec104StationDriverTest implements ConnectionHandler {
                 .buildDefinition();
         var environment = new SimulatorEnvironment(
                 process,
-                process.createNetwork(SimulatorConfiguration.IDENTITY),
+                process.createNetwork(SimulatorEnvironment.IDENTITY),
                 "field:1",
                 world.createRandom(),
                 events::add);

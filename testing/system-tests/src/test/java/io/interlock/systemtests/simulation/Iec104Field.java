@@ -9,8 +9,8 @@ import io.interlock.protocol.codec.FileAccess;
 import io.interlock.simulator.iec104.BehaviorSelection;
 import io.interlock.simulator.iec104.Iec104StationDriver;
 import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.station.ProtocolDriver;
 import io.interlock.simulator.station.Station;
-import io.interlock.simulator.station.StationDriver;
 import io.interlock.transport.Network;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -56,7 +56,7 @@ record Iec104Field(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path
         return stations.isEmpty() ? null : new Iec104Configuration(pointListFile, stations, null, null);
     }
 
-    StationDriver createDriver(Station station, Network network, InstantSource wallClock) {
+    ProtocolDriver createDriver(Station station, Network network, InstantSource wallClock) {
         String id = station.getId();
         return new Iec104StationDriver(
                 station,

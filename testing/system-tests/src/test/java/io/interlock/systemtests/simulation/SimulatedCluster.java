@@ -12,11 +12,11 @@ import io.interlock.gateway.GatewayConfiguration;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.replica.simulation.SimulatedReplicaGroup;
-import io.interlock.simulator.SimulatorConfiguration;
 import io.interlock.simulator.grid.Field;
 import io.interlock.simulator.grid.PointCatalog;
 import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.simulator.recording.FieldEvent;
+import io.interlock.simulator.station.GatewayAddress;
 import io.interlock.simulator.station.ProtobufStationDriver;
 import io.interlock.simulator.station.StationHost;
 import io.interlock.transport.Identity;
@@ -178,9 +178,8 @@ final class SimulatedCluster {
     private void startStation(String stationId) {
         SimulatedProcess process = world.startProcess(stationId);
         Network network = process.createNetwork(new Identity(Identity.Role.STATION, stationId));
-        List<SimulatorConfiguration.Gateway> gateways = GATEWAYS.stream()
-                .map(id -> new SimulatorConfiguration.Gateway(id, id + ":1"))
-                .toList();
+        List<GatewayAddress> gateways =
+                GATEWAYS.stream().map(id -> new GatewayAddress(id, id + ":1")).toList();
         StationHost.start(
                 createFieldEnvironment(process),
                 List.of(stationId),
@@ -192,7 +191,7 @@ final class SimulatedCluster {
     private SimulatorEnvironment createFieldEnvironment(SimulatedProcess process) {
         return new SimulatorEnvironment(
                 process,
-                process.createNetwork(SimulatorConfiguration.IDENTITY),
+                process.createNetwork(SimulatorEnvironment.IDENTITY),
                 GRID_ADDRESS,
                 world.createRandom(),
                 event -> {

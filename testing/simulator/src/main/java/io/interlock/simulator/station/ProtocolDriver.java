@@ -3,7 +3,7 @@ package io.interlock.simulator.station;
 import org.jspecify.annotations.Nullable;
 
 /** The telecontrol protocol of one running {@link Station}. All methods run on the loop of the station. */
-public interface StationDriver {
+public interface ProtocolDriver {
     /** Queues an update. {@code value} is a {@code SwitchState} number, or volts (-1 for bad quality). */
     void queueUpdate(int pointIndex, int value);
 

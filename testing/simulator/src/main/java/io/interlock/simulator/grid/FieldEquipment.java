@@ -22,7 +22,7 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The true state of every device and sensor, and what each reports. Every change is stored and published here. */
-final class Equipment {
+final class FieldEquipment {
     // The stored value of a device is a set of these bits. Without IS_STORED it is in its normal position.
     private static final int IS_STORED = 1;
     private static final int IS_CLOSED = 2;
@@ -44,7 +44,7 @@ final class Equipment {
     private final BitSet travelingDevices = new BitSet();
     private final BitSet bouncingDevices = new BitSet();
 
-    Equipment(
+    FieldEquipment(
             PointCatalog catalog,
             IntBuffer storedValues,
             boolean isManual,
