@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A cluster without stations in this JVM, with real sockets, TLS and files, to train an {@link AotCache}. */
 public final class SingleProcessCluster implements AutoCloseable {
@@ -50,7 +51,9 @@ public final class SingleProcessCluster implements AutoCloseable {
                         GatewayProcess.start(Json.read(directory.getGatewayFile(host), GatewayConfiguration.class)))
                 .toList();
 
-        replicas.keySet().forEach(id -> ReplicaReadiness.waitUntilReady(clusterFile, id, Set.of(), () -> {}));
+        Set<String> absentStations =
+                model.stations().stream().map(ModelDefinition.Station::id).collect(Collectors.toSet());
+        replicas.keySet().forEach(id -> ReplicaReadiness.waitUntilReady(clusterFile, id, absentStations, () -> {}));
     }
 
     public ClusterFile getClusterFile() {
