@@ -17,7 +17,10 @@ final class PollSchedule {
     /** Covers the connection's timer interval and the way to the leader. */
     private static final long AGE_MARGIN_NS = MILLISECONDS.toNanos(250);
 
-    /** A single slow reply is more likely a pause or a burst of events than a wrong setting. */
+    /** A longer gap would make the leader take this stream for stalled, and change the gateway during a command. */
+private static final long MAX_DEFERRED_INTERVAL_NS = MILLISECONDS.toNanos(1500);
+
+/** A single slow reply is more likely a pause or a burst of events than a wrong setting. */
     private static final int SLOW_REPLIES_BEFORE_PROBLEM = 2;
 
     private final RequestSender sender;
@@ -65,7 +68,7 @@ final class PollSchedule {
 
     void recordReply(long nowNs) {
         long durationNs = nowNs - sendTimeNs;
-        latestTimeNs = sendTimeNs + MAX_AGE_NS - AGE_MARGIN_NS - durationNs;
+        latestTimeNs = sendTimeNs + Math.min(MAX_DEFERRED_INTERVAL_NS, MAX_AGE_NS - AGE_MARGIN_NS - durationNs);
         slowReplyCount = durationNs > getMaxReplyDurationNs() ? slowReplyCount + 1 : 0;
         sender.scheduleTimer((isUrgent ? earliestTimeNs : dueTimeNs) - nowNs);
     }
