@@ -10,6 +10,7 @@ import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stationlink.StationLinkDriver;
 import io.interlock.gateway.stream.StationSession;
 import io.interlock.gateway.stream.StreamQueue;
+import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.gateway.uplink.Uplink;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
@@ -62,10 +63,14 @@ public final class Gateway implements AutoCloseable {
                 queue,
                 metrics,
                 StationSetups.describeStations(outstations, iec104 == null ? null : iec104.proxy()));
+        DiagnosisReporter diagnoses = new DiagnosisReporter(uplink);
+        uplink.addListener(diagnoses);
         DriverContext context = new DriverContext(
                 environment.stationLoops(),
                 uplink::getCluster,
                 queue,
+                uplink.getAlarms(),
+                diagnoses,
                 metrics,
                 tuning.getMaxStationUpdatesPerSecond(),
                 openSessions);

@@ -3,12 +3,14 @@ package io.interlock.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.PointValue;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.StationReport.CommandReport;
 import io.interlock.core.telemetry.StationReport.Watermark;
 import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.codec.MessageCodec;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.GatewayToReplica.CatalogRequest;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
@@ -26,7 +28,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A replica that records what one gateway sends. It leads while {@link #term} is positive. */
@@ -39,6 +43,7 @@ final class FakeLeader implements ConnectionHandler {
     long incarnation = 1;
     boolean isCommitting = true;
     private final Map<String, Boolean> linkStates = new ConcurrentHashMap<>();
+    private final Queue<GatewayToReplica> messages = new ConcurrentLinkedQueue<>();
     private final EventLoop loop;
     private Connection connection;
 
@@ -58,9 +63,13 @@ final class FakeLeader implements ConnectionHandler {
     void sendMessage(ReplicaToGateway message) {
         loop.execute(() -> {
             if (connection != null) {
-                connection.send(BinaryCodec.encode(message));
+                connection.send(MessageCodec.encodeMessage(message, FormatLevel.NEWEST));
             }
         });
+    }
+
+    <T> List<T> listMessages(Class<T> type) {
+        return messages.stream().filter(type::isInstance).map(type::cast).toList();
     }
 
     List<StationReport> getReports(String station) {
@@ -123,6 +132,7 @@ final class FakeLeader implements ConnectionHandler {
     @Override
     public void onFrame(byte[] payload) {
         GatewayToReplica message = BinaryCodec.decode(payload, GatewayToReplica.class);
+        messages.add(message);
         if (message instanceof GatewayToReplica.KeepAlive) {
             sendMessage(new ReplicaToGateway.KeepAliveReply());
         } else if (message instanceof CatalogRequest) {

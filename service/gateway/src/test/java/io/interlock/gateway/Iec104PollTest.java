@@ -7,6 +7,7 @@ import static io.interlock.core.telemetry.PointValue.OPEN;
 import static io.interlock.core.telemetry.PointValue.UNCONFIRMED;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_OFF;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,9 @@ import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.TimeTag;
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ObjectEvent;
+import io.interlock.protocol.gateway.ReplicaToGateway;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +60,51 @@ class Iec104PollTest extends AbstractIec104Test {
         runForMs(650);
 
         assertThat(leader.getValues("A.Q0")).endsWith(UNCONFIRMED, OPEN);
+    }
+
+    @Test
+    void raisesAnAlarmAfterTenSecondsAndSharesTheEvent() {
+        contradictReplies();
+        runForMs(6500);
+        assertThat(leader.listMessages(GatewayToReplica.AlarmReport.class))
+                .flatMap(GatewayToReplica.AlarmReport::conditions)
+                .isEmpty();
+        runForMs(1500);
+
+        assertThat(leader.listMessages(GatewayToReplica.AlarmReport.class)
+                        .getLast()
+                        .conditions())
+                .flatMap(GatewayToReplica.AlarmCondition::points)
+                .containsExactly("A.Q0", "A.VT");
+        assertThat(leader.listMessages(GatewayToReplica.UnconfirmedEventReport.class)
+                        .getLast()
+                        .events())
+                .extracting(ObjectEvent::point)
+                .containsExactly("A.Q0", "A.VT");
+    }
+
+    @Test
+    void distrustsAReplyThatContradictsTheEventOfAnotherGateway() {
+        dialStation(Map.of());
+        runForMs(90);
+        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents(
+                "A", List.of(new ObjectEvent("A.Q0", 1, SWITCH_STATE_CLOSED_VALUE))));
+        runForMs(5000);
+
+        assertThat(leader.getValues("A.Q0")).containsExactly(UNCONFIRMED);
+    }
+
+    @Test
+    void namesTheSettingForAStationThatOmitsTheTermination() {
+        station.interrogationHandler = station::confirmRequest;
+        dialStation(Map.of());
+        runForMs(30_000);
+
+        assertThat(leader.listMessages(GatewayToReplica.LinkProblemReport.class)
+                        .getLast()
+                        .problemsByStation()
+                        .get("A"))
+                .contains("set interrogationTermination to false");
     }
 
     @ParameterizedTest

@@ -2,8 +2,10 @@ package io.interlock.gateway.driver;
 
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stream.ClusterView;
+import io.interlock.gateway.stream.GatewayAlarms;
 import io.interlock.gateway.stream.StationSession;
 import io.interlock.gateway.stream.StreamQueue;
+import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.transport.EventLoop;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +21,8 @@ public record DriverContext(
         List<EventLoop> loops,
         Supplier<ClusterView> cluster,
         StreamQueue queue,
+        GatewayAlarms alarms,
+        DiagnosisReporter diagnoses,
         GatewayMetrics metrics,
         int maxStationUpdatesPerSecond,
         Set<StationSession> openSessions) {}

@@ -94,7 +94,7 @@ final class MonitoredObject {
     /** Applies a spontaneous or cyclic value, and returns true if a poll should follow at once. */
     boolean applyEvent(int eventValue) {
         if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
-            latestEvent.replaceEvent(eventValue);
+            latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue));
         }
         return applyUndatedValue(eventValue);
     }

@@ -18,9 +18,9 @@ final class PollSchedule {
     private static final long AGE_MARGIN_NS = MILLISECONDS.toNanos(250);
 
     /** A longer gap would make the leader take this stream for stalled, and change the gateway during a command. */
-private static final long MAX_DEFERRED_INTERVAL_NS = MILLISECONDS.toNanos(1500);
+    private static final long MAX_DEFERRED_INTERVAL_NS = MILLISECONDS.toNanos(1500);
 
-/** A single slow reply is more likely a pause or a burst of events than a wrong setting. */
+    /** A single slow reply is more likely a pause or a burst of events than a wrong setting. */
     private static final int SLOW_REPLIES_BEFORE_PROBLEM = 2;
 
     private final RequestSender sender;

@@ -42,7 +42,9 @@ final class StationDialer implements Cancellable {
         this.driver = driver;
         this.outstation = outstation;
         this.network = network;
-        monitors = outstation.stations().stream().map(StationMonitor::new).toList();
+        monitors = outstation.stations().stream()
+                .map(station -> new StationMonitor(station, loop, context.alarms(), context.diagnoses()))
+                .toList();
         listener = driver.listenerFactory().createListener(outstation, context, loop);
     }
 
@@ -131,6 +133,7 @@ final class StationDialer implements Cancellable {
             timeout.cancel();
             if (session != null) {
                 session.onClose(reason);
+                monitors.forEach(StationMonitor::recordTransferEnd);
             } else {
                 reportFailure(reason);
             }

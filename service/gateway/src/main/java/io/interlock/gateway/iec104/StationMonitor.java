@@ -1,24 +1,57 @@
 package io.interlock.gateway.iec104;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.core.api.AlarmCode;
 import io.interlock.gateway.driver.DriverSession;
+import io.interlock.gateway.stream.GatewayAlarms;
+import io.interlock.gateway.uplink.DiagnosisReporter;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
+import io.interlock.protocol.gateway.ObjectEvent;
+import io.interlock.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What the gateway knows about one station beyond a single connection: unconfirmed events, and why it cannot link. */
+/**
+ * What the gateway knows about one station beyond a single connection: its unconfirmed events, and why it cannot link.
+ * It runs on the station's event loop.
+ */
 final class StationMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(StationMonitor.class);
+    private static final long ALARM_DELAY_NS = SECONDS.toNanos(10);
+    private static final String ALARM_MESSAGE =
+            "Interrogation replies contradict the latest event of these points, so they are unknown. Either the station answers from a stale cache, or an event was lost. Clear the alarm only if the replies are correct.";
 
     private final ConfiguredStation station;
+    private final EventLoop loop;
+    private final GatewayAlarms alarms;
+    private final DiagnosisReporter reporter;
     private final Map<ObjectKey, UnconfirmedEvent> events = new LinkedHashMap<>();
+    private List<ObjectEvent> sharedEvents = List.of();
+    private List<String> alarmPoints = List.of();
+    private boolean isReceivingEvents;
     private @Nullable String problem;
 
     private record ObjectKey(String point, int address) {}
 
-    StationMonitor(ConfiguredStation station) {
+    StationMonitor(ConfiguredStation station, EventLoop loop, GatewayAlarms alarms, DiagnosisReporter reporter) {
         this.station = station;
+        this.loop = loop;
+        this.alarms = alarms;
+        this.reporter = reporter;
+        for (PointAddress point : station.points()) {
+            point.listMonitoredAddresses()
+                    .forEach(address -> events.put(new ObjectKey(point.point(), address), new UnconfirmedEvent()));
+        }
+        reporter.addEventListener(station.getId(), received -> loop.execute(() -> adoptEvents(received)));
     }
 
     ConfiguredStation getStation() {
@@ -26,17 +59,93 @@ final class StationMonitor {
     }
 
     UnconfirmedEvent getEvent(String point, int address) {
-        return events.computeIfAbsent(new ObjectKey(point, address), key -> new UnconfirmedEvent());
+        return requireNonNull(events.get(new ObjectKey(point, address)));
     }
 
     void discardEvents() {
         events.values().forEach(UnconfirmedEvent::discardEvent);
     }
 
+    void recordTransferStart() {
+        isReceivingEvents = true;
+    }
+
+    void recordTransferEnd() {
+        if (isReceivingEvents) {
+            isReceivingEvents = false;
+            publishEvents();
+        }
+    }
+
+    /** Shares the unconfirmed changes with the other gateways, and updates the alarm. Call it after each poll. */
+    void publishEvents() {
+        List<ObjectEvent> changes = new ArrayList<>();
+        events.forEach((key, event) -> {
+            if (event.isChange()) {
+                changes.add(new ObjectEvent(key.point(), key.address(), event.getRawValue()));
+            }
+        });
+        if (!changes.equals(sharedEvents)) {
+            sharedEvents = changes;
+            reporter.reportUnconfirmedEvents(station.getId(), changes);
+        }
+        updateAlarm();
+    }
+
     void setProblem(@Nullable String newProblem) {
-        if (newProblem != null && !newProblem.equals(problem)) {
-            LOGGER.warn("Station {}: {}", station.getId(), DriverSession.sanitizeText(newProblem));
+        if (Objects.equals(newProblem, problem)) {
+            return;
         }
         problem = newProblem;
+        String text = newProblem == null ? null : DriverSession.sanitizeText(newProblem);
+        if (text != null) {
+            LOGGER.warn("Station {}: {}", station.getId(), text);
+        }
+        reporter.reportProblem(station.getId(), text);
+    }
+
+    /** A gateway that receives the events itself keeps its own, and shares them after its next poll if they differ. */
+    private void adoptEvents(List<ObjectEvent> received) {
+        sharedEvents = received.stream()
+                .filter(event -> events.containsKey(new ObjectKey(event.point(), event.address())))
+                .toList();
+        if (!isReceivingEvents) {
+            Map<UnconfirmedEvent, Integer> valuesByEvent = new HashMap<>();
+            sharedEvents.forEach(
+                    event -> valuesByEvent.put(getEvent(event.point(), event.address()), event.rawValue()));
+            events.values().forEach(event -> event.adoptChange(valuesByEvent.get(event)));
+            updateAlarm();
+        }
+    }
+
+    private void updateAlarm() {
+        List<String> points = sharedEvents.stream()
+                .filter(event -> isAlarmDue(getEvent(event.point(), event.address())))
+                .map(ObjectEvent::point)
+                .distinct()
+                .toList();
+        if (!points.equals(alarmPoints)) {
+            alarmPoints = points;
+            alarms.setCondition(
+                    AlarmCode.REPLY_CONTRADICTS_EVENT,
+                    station.getId(),
+                    points,
+                    ALARM_MESSAGE,
+                    () -> loop.execute(() -> discardClearedEvents(points)));
+        }
+    }
+
+    private void discardClearedEvents(List<String> points) {
+        alarmPoints = List.of();
+        events.forEach((key, event) -> {
+            if (points.contains(key.point()) && isAlarmDue(event)) {
+                event.discardEvent();
+            }
+        });
+        publishEvents();
+    }
+
+    private boolean isAlarmDue(UnconfirmedEvent event) {
+        return event.getContradictionDurationNs(loop.getMonotonicTimeNs()) >= ALARM_DELAY_NS;
     }
 }

@@ -55,6 +55,7 @@ final class StationReadings {
             }
         }
         stream = streamFactory.apply(0L, createImage());
+        monitor.recordTransferStart();
     }
 
     StationMonitor getMonitor() {
@@ -100,6 +101,7 @@ final class StationReadings {
             long freshAtNs = Collections.min(pollTimesNsByCommonAddress.values());
             stream.advanceWatermark(freshAtNs, toStationClockMs.applyAsLong(freshAtNs));
         }
+        monitor.publishEvents();
         pointProblem = null;
         for (int index = 0; index < objects.size() && pointProblem == null; index++) {
             pointProblem = objects.get(index).describeProblem();

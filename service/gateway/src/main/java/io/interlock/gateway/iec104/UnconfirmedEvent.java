@@ -1,5 +1,7 @@
 package io.interlock.gateway.iec104;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The latest event of one information object, until a reply agrees with it. It outlives the connection, because a
  * station that answers from a stale cache does so on the next connection too.
@@ -7,6 +9,7 @@ package io.interlock.gateway.iec104;
 final class UnconfirmedEvent {
     private boolean isPresent;
     private int rawValue;
+    private boolean isChange;
     private boolean isContradicted;
     private long contradictedSinceNs;
 
@@ -27,7 +30,22 @@ final class UnconfirmedEvent {
         return isContradicted ? nowNs - contradictedSinceNs : 0;
     }
 
-    void replaceEvent(int newRawValue) {
+    /** Returns false if there is no event, or it only repeats the value that the last reply established. */
+    boolean isChange() {
+        return isPresent && (isChange || isContradicted);
+    }
+
+    /** Takes the change that another gateway has received, or its lack of one. */
+    void adoptChange(@Nullable Integer otherRawValue) {
+        if (otherRawValue == null) {
+            discardEvent();
+        } else if (!isChange() || rawValue != otherRawValue) {
+            replaceEvent(otherRawValue, true);
+        }
+    }
+
+    void replaceEvent(int newRawValue, boolean newIsChange) {
+        isChange = newIsChange;
         isPresent = true;
         rawValue = newRawValue;
         isContradicted = false;

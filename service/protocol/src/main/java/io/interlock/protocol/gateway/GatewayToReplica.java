@@ -9,6 +9,7 @@ import io.interlock.core.telemetry.RelayedCommand;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.StationSetup;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A message from a gateway to the leader. */
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = GatewayToReplica.AlarmReport.class, name = "alarmReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.SetupReport.class, name = "setupReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.RelayReport.class, name = "relayReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.LinkProblemReport.class, name = "linkProblemReport"),
+    @JsonSubTypes.Type(value = GatewayToReplica.UnconfirmedEventReport.class, name = "unconfirmedEventReport"),
     @JsonSubTypes.Type(value = GatewayToReplica.ReportBatch.class, name = "reportBatch")
 })
 public sealed interface GatewayToReplica {
@@ -94,4 +97,12 @@ public sealed interface GatewayToReplica {
     /** Ends the results of a {@link ProxyRequest}, and cancels its permit if that is still ISSUED. */
     @SinceLevel(2)
     record ProxyRelease(String requestId) implements GatewayToReplica {}
+
+    /** Every station that the gateway cannot fully read, with the cause. It is sent after changes, and to each new leader. */
+    @SinceLevel(2)
+    record LinkProblemReport(Map<String, String> problemsByStation) implements GatewayToReplica {}
+
+    /** All changes that {@code station} has sent as events, and that no reply has confirmed. */
+    @SinceLevel(2)
+    record UnconfirmedEventReport(String station, List<ObjectEvent> events) implements GatewayToReplica {}
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ReplicaToGateway.LeaderHeartbeat.class, name = "leaderHeartbeat"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Activation.class, name = "activation"),
     @JsonSubTypes.Type(value = ReplicaToGateway.ProxyResult.class, name = "proxyResult"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.UnconfirmedEvents.class, name = "unconfirmedEvents"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Catalog.class, name = "catalog"),
     @JsonSubTypes.Type(value = ReplicaToGateway.BatchCommitted.class, name = "batchCommitted"),
     @JsonSubTypes.Type(value = ReplicaToGateway.SnapshotRequest.class, name = "snapshotRequest"),
@@ -94,4 +95,8 @@ public sealed interface ReplicaToGateway {
             @Nullable String permitId,
             @Nullable PermitState permitState,
             @Nullable String rejection) implements ReplicaToGateway {}
+
+    /** The latest {@link GatewayToReplica.UnconfirmedEventReport} of another gateway, or of this one before a restart. */
+    @SinceLevel(2)
+    record UnconfirmedEvents(String station, List<ObjectEvent> events) implements ReplicaToGateway {}
 }

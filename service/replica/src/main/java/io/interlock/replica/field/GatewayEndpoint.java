@@ -24,8 +24,10 @@ import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Framing;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +46,9 @@ public final class GatewayEndpoint implements CommitListener {
     /** Exceeds the gateways' keep-alive interval of 500 ms, and leaves time for a transfer before readings expire. */
     private static final int ISOLATED_HEARTBEATS = 8;
 
+    /** A gateway that has missed a keep-alive by this much is lost, as far as the choice of IEC 104 streams goes. */
+    private static final int LOST_HEARTBEATS = 9;
+
     private final ReplicaContext context;
     private final Map<String, GatewaySession> sessionByGateway = new TreeMap<>();
 
@@ -56,10 +61,11 @@ public final class GatewayEndpoint implements CommitListener {
             Sequencer sequencer,
             CatalogProvider catalog,
             StreamSelector streams,
+            StationDiagnoses diagnoses,
             ActiveGateways activeGateways,
             ProxyRequests proxyRequests) {
         Leadership withCatalog(CatalogProvider newCatalog) {
-            return new Leadership(sequencer, newCatalog, streams, activeGateways, proxyRequests);
+            return new Leadership(sequencer, newCatalog, streams, diagnoses, activeGateways, proxyRequests);
         }
     }
 
@@ -93,6 +99,7 @@ public final class GatewayEndpoint implements CommitListener {
                         station -> sequencer.getSpeculativeState().findEpochInUse(station),
                         station -> sequencer.getSpeculativeState().listLinkedGateways(station),
                         this::requestSnapshot),
+                new StationDiagnoses(sequencer, sessionByGateway.values()),
                 new ActiveGateways(context.getLoop(), sequencer, sessionByGateway),
                 new ProxyRequests(context, sequencer));
         initializeSessions(sessionByGateway.values());
@@ -176,7 +183,13 @@ public final class GatewayEndpoint implements CommitListener {
         String gateway = session.getGatewayId();
         switch (message) {
             case GatewayToReplica.KeepAlive ignored -> {}
-            case GatewayToReplica.CatalogRequest ignored -> sendCatalog(leader.catalog(), session);
+            case GatewayToReplica.CatalogRequest ignored -> {
+                leader.diagnoses().sendUnconfirmedEvents(session);
+                sendCatalog(leader.catalog(), session);
+            }
+            case GatewayToReplica.LinkProblemReport report -> {}
+            case GatewayToReplica.UnconfirmedEventReport report ->
+                leader.diagnoses().relayUnconfirmedEvents(session, report);
             case ReportBatch batch -> handleBatch(leader, session, batch, frameBytes);
             case GatewayToReplica.AlarmReport report -> handleAlarmReport(leader.sequencer(), session, report);
             case GatewayToReplica.SetupReport report ->
@@ -274,6 +287,7 @@ public final class GatewayEndpoint implements CommitListener {
     private void logLinkLoss(String gatewayId) {
         if (leadership != null) {
             leadership.streams().removeGateway(gatewayId);
+
             leadership.activeGateways().removeGateway(gatewayId);
             leadership
                     .sequencer()
@@ -322,11 +336,26 @@ public final class GatewayEndpoint implements CommitListener {
                 leadership.proxyRequests().cancelAbandonedSelections();
             }
         }
+        Set<String> silentGateways = new HashSet<>();
         for (GatewaySession session : sessionByGateway.values()) {
             sendHeartbeat(session);
-            if (session.countSilentInterval() > MAX_SILENT_HEARTBEATS) {
+            int silentIntervalCount = session.countSilentInterval();
+            if (silentIntervalCount >= LOST_HEARTBEATS) {
+                silentGateways.add(session.getGatewayId());
+            }
+            if (silentIntervalCount > MAX_SILENT_HEARTBEATS) {
                 session.close("no frame for " + MAX_SILENT_HEARTBEATS + " heartbeat intervals");
             }
+        }
+        if (leadership != null) {
+            leadership
+                    .streams()
+                    .checkSelections(
+                            leadership
+                                    .sequencer()
+                                    .getClock()
+                                    .getTimeMs(context.getLoop().getMonotonicTimeNs()),
+                            silentGateways);
         }
     }
 

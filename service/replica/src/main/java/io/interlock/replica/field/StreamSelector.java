@@ -1,5 +1,8 @@
 package io.interlock.replica.field;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.interlock.core.api.StationLink;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
@@ -9,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -18,13 +22,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses, for one term, which gateway to follow for each station whose gateways report separate streams (IEC 104).
  *
- * <p>The other gateway is a hot standby. It takes over when the selected one loses its link, or falls behind it. A
+ * <p>The other gateway is a hot standby. It takes over only when the selected one is lost or stale. A
  * takeover changes the station's epoch, and with it the section versions and the gateway that executes commands, so the
  * choice is sticky. Safety does not rest on it: the state adopts another epoch only if that cannot revert a reading.
  */
 final class StreamSelector {
-    /** Exceeds the longest interrogation interval, by which two healthy streams can differ. */
-    private static final long MAX_LAG_MS = 700;
+    /** How long a new leader waits for the gateway that continues the applied stream. */
+    private static final long APPLIED_STREAM_TIMEOUT_MS = 700;
+
+    /** A stream that is this far behind the standby is stalled, and will not report before it is stale. */
+    private static final long STALLED_LAG_MS = 1_000;
+
+    /** Covers the interval of {@link #checkSelections} and a snapshot, so that a stalled stream is replaced in time. */
+    private static final long TAKEOVER_TIME_MS = 150;
 
     private final Function<String, @Nullable Long> appliedEpochLookup;
     private final Function<String, List<String>> loggedGatewaysLookup;
@@ -40,9 +50,16 @@ final class StreamSelector {
         @Nullable
         String gateway;
 
-        /** The selected gateway's latest watermark; until one is selected, the first watermark of any. */
+        final Map<String, Long> watermarksMsByGateway = new TreeMap<>();
+
+        /** The log time since which some gateway has reported, but none is selected. */
         @Nullable
-        Long watermarkMs;
+        Long waitStartMs;
+
+        long getAgeMs(String gatewayId, long logTimeMs) {
+            Long watermarkMs = watermarksMsByGateway.get(gatewayId);
+            return watermarkMs == null ? Long.MAX_VALUE : logTimeMs - watermarkMs;
+        }
 
         boolean hasLostLink() {
             return gateway != null && !linkedGateways.contains(gateway);
@@ -108,6 +125,40 @@ final class StreamSelector {
         List.copyOf(selectionByStation.keySet()).forEach(station -> removeLink(gateway, station));
     }
 
+    /** Replaces each stream that is stale, or whose gateway is silent, by a fresh standby. Call it every 100 ms. */
+    void checkSelections(long logTimeMs, Set<String> silentGateways) {
+        selectionByStation.forEach((station, selection) -> {
+            for (String standby : selection.linkedGateways) {
+                if (!standby.equals(selection.gateway)
+                        && !silentGateways.contains(standby)
+                        && shouldTakeOver(selection, standby, logTimeMs, silentGateways)) {
+                    selection.gateway = standby;
+                    snapshotRequester.accept(standby, station);
+                    return;
+                }
+            }
+        });
+    }
+
+    private static boolean shouldTakeOver(
+            Selection selection, String standby, long logTimeMs, Set<String> silentGateways) {
+        long standbyAgeMs = selection.getAgeMs(standby, logTimeMs);
+        if (standbyAgeMs == Long.MAX_VALUE) {
+            return false;
+        }
+        if (selection.gateway == null) {
+            selection.waitStartMs = requireNonNullElse(selection.waitStartMs, logTimeMs);
+            return logTimeMs - selection.waitStartMs >= APPLIED_STREAM_TIMEOUT_MS;
+        }
+        long ageMs = selection.getAgeMs(selection.gateway, logTimeMs);
+        if (standbyAgeMs > StationLink.MAX_AGE_MS) {
+            // Neither is fresh, but an opening needs a connection that still works.
+            return ageMs / 2 - STALLED_LAG_MS > standbyAgeMs;
+        }
+        long maxAgeMs = StationLink.MAX_AGE_MS - (ageMs - standbyAgeMs > STALLED_LAG_MS ? TAKEOVER_TIME_MS : 0);
+        return ageMs > maxAgeMs || (silentGateways.contains(selection.gateway) && standbyAgeMs < ageMs);
+    }
+
     private boolean acceptReport(Selection selection, String gateway, StationReport report) {
         if (selection.hasLostLink()) {
             selection.gateway = gateway;
@@ -127,12 +178,7 @@ final class StreamSelector {
         }
         StationReport.Watermark watermark = report.watermark();
         if (watermark != null) {
-            if (selection.watermarkMs != null && watermark.logTimeMs() - selection.watermarkMs > MAX_LAG_MS) {
-                selection.gateway = gateway;
-            }
-            if (selection.watermarkMs == null || gateway.equals(selection.gateway)) {
-                selection.watermarkMs = watermark.logTimeMs();
-            }
+            selection.watermarksMsByGateway.put(gateway, watermark.logTimeMs());
         }
         return gateway.equals(selection.gateway);
     }

@@ -7,8 +7,11 @@ import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Station A is linked to g1 and g2, and the previous leader followed g2. */
 class StreamSelectorTest {
@@ -44,7 +47,9 @@ class StreamSelectorTest {
     @Test
     void failsOverWhenTheAppliedStreamStallsAndDoesNotReturn() {
         assertThat(isAccepted("g1", 0)).isFalse();
+        selector.checkSelections(50, Set.of());
         assertThat(isAccepted("g1", 500)).isFalse();
+        selector.checkSelections(750, Set.of());
         assertThat(isAccepted("g1", 1000)).isTrue();
         assertThat(isAccepted("g2", 1200)).isFalse();
     }
@@ -65,6 +70,38 @@ class StreamSelectorTest {
         setLink("g2", false, false);
         setLink("g1", true, false);
         assertThat(isAccepted("g1", 100)).isTrue();
+    }
+
+    @Test
+    void keepsTheStreamOfAStationThatAnswersBothGatewaysTogether() {
+        for (long timeMs = 0; timeMs < 8000; timeMs += 950) {
+            assertThat(isAccepted("g1", timeMs)).isFalse();
+            selector.checkSelections(timeMs + 960, Set.of());
+            assertThat(isAccepted("g2", timeMs)).isTrue();
+        }
+        assertThat(askedGateways).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1500,1800,,false",
+        "1500,1900,,true",
+        "900,2000,,false",
+        "900,2001,,true",
+        "500,900,g2,true",
+        "500,2001,g1,false",
+        "3000,6100,,false",
+        "6000,9000,,true"
+    })
+    void failsOverOnlyFromALostOrStaleStream(
+            long standbyWatermarkMs, long logTimeMs, String silentGateway, boolean isExpected) {
+        assertThat(isAccepted("g2", 0)).isTrue();
+        assertThat(isAccepted("g1", standbyWatermarkMs)).isFalse();
+
+        selector.checkSelections(logTimeMs, silentGateway == null ? Set.of() : Set.of(silentGateway));
+
+        assertThat(askedGateways.contains("g1")).isEqualTo(isExpected);
+        assertThat(isAccepted("g1", standbyWatermarkMs)).isEqualTo(isExpected);
     }
 
     private void setLink(String gateway, boolean isUp, boolean hasAllLinks) {

@@ -1,0 +1,73 @@
+package io.interlock.gateway.uplink;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ObjectEvent;
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reports link problems to the leader, and exchanges unconfirmed events with other gateways through it. Thread-safe. */
+public final class DiagnosisReporter implements LeaderChannel.Listener {
+    /** Limits the log entries that unstable links cause. */
+    private static final long PROBLEM_REPORT_DELAY_NS = MILLISECONDS.toNanos(500);
+
+    private final LeaderChannel leader;
+    private final Map<String, String> problemsByStation = new TreeMap<>();
+    private final Map<String, GatewayToReplica.UnconfirmedEventReport> eventReportsByStation = new TreeMap<>();
+    private final Map<String, Consumer<List<ObjectEvent>>> eventListenersByStation = new ConcurrentHashMap<>();
+    private boolean isProblemReportScheduled;
+
+    public DiagnosisReporter(LeaderChannel leader) {
+        this.leader = leader;
+    }
+
+    public void addEventListener(String station, Consumer<List<ObjectEvent>> listener) {
+        eventListenersByStation.put(station, listener);
+    }
+
+    public void reportProblem(String station, @Nullable String problem) {
+        leader.getLoop().execute(() -> {
+            problemsByStation.compute(station, (key, previous) -> problem);
+            if (!isProblemReportScheduled) {
+                isProblemReportScheduled = true;
+                leader.getLoop().schedule(PROBLEM_REPORT_DELAY_NS, this::sendProblems);
+            }
+        });
+    }
+
+    public void reportUnconfirmedEvents(String station, List<ObjectEvent> events) {
+        leader.getLoop().execute(() -> {
+            var report = new GatewayToReplica.UnconfirmedEventReport(station, events);
+            // An empty report is not repeated to a new leader, where it could erase a later one of another gateway.
+            eventReportsByStation.compute(station, (key, previous) -> events.isEmpty() ? null : report);
+            leader.sendToLeader(report);
+        });
+    }
+
+    @Override
+    public void onNewLeader() {
+        sendProblems();
+        eventReportsByStation.values().forEach(leader::sendToLeader);
+    }
+
+    @Override
+    public void onMessage(ReplicaToGateway message) {
+        if (message instanceof ReplicaToGateway.UnconfirmedEvents unconfirmed) {
+            eventReportsByStation.remove(unconfirmed.station());
+            eventListenersByStation
+                    .getOrDefault(unconfirmed.station(), events -> {})
+                    .accept(unconfirmed.events());
+        }
+    }
+
+    private void sendProblems() {
+        isProblemReportScheduled = false;
+        leader.sendToLeader(new GatewayToReplica.LinkProblemReport(problemsByStation));
+    }
+}

@@ -1,0 +1,42 @@
+package io.interlock.replica.field;
+
+import io.interlock.core.model.IdIndex;
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.replica.sequencer.Sequencer;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Handles, for one term, what gateways know about IEC 104 stations beyond their readings. Link problems are logged.
+ * Unconfirmed events are passed on, so that a gateway which takes over or restarts does not believe a stale reply.
+ */
+final class StationDiagnoses {
+    private final Sequencer sequencer;
+    private final Collection<GatewaySession> sessions;
+    private final Map<String, ReplicaToGateway.UnconfirmedEvents> eventsByStation = new TreeMap<>();
+
+    /** {@code sessions} is a live view of the connected gateways. */
+    StationDiagnoses(Sequencer sequencer, Collection<GatewaySession> sessions) {
+        this.sequencer = sequencer;
+        this.sessions = sessions;
+    }
+
+    void relayUnconfirmedEvents(GatewaySession sender, GatewayToReplica.UnconfirmedEventReport report) {
+        var message = new ReplicaToGateway.UnconfirmedEvents(report.station(), report.events());
+        if (report.events().isEmpty()
+                || sequencer.getSpeculativeState().getModel().getStations().findIndex(report.station())
+                        == IdIndex.ABSENT) {
+            eventsByStation.remove(report.station());
+        } else {
+            eventsByStation.put(report.station(), message);
+        }
+        sessions.stream().filter(session -> !session.equals(sender)).forEach(session -> session.sendMessage(message));
+    }
+
+    /** Call it before a gateway gets its catalog, without which it starts no data transfer. */
+    void sendUnconfirmedEvents(GatewaySession session) {
+        eventsByStation.values().forEach(session::sendMessage);
+    }
+}
