@@ -53,15 +53,17 @@ abstract class AbstractIec104Test extends SimulatedGatewayTest {
 
     DeliverCommand deliverCommand(String device, Action action, boolean synchronize, long epochOffset) {
         String stationId = device.substring(0, 1);
-        DeliverCommand delivery = new DeliverCommand(new FieldCommand(
-                "permit-" + ++permitCount,
-                1,
-                stationId,
-                device,
-                action,
-                synchronize,
-                leader.getReports(stationId).getLast().epoch() + epochOffset,
-                leader.getWatermarks(stationId).getLast().stationClockMs() + leader.getAgeMs(stationId) + 2000));
+        DeliverCommand delivery = new DeliverCommand(
+                new FieldCommand(
+                        "permit-" + ++permitCount,
+                        1,
+                        stationId,
+                        device,
+                        action,
+                        synchronize,
+                        leader.getReports(stationId).getLast().epoch() + epochOffset,
+                        leader.getWatermarks(stationId).getLast().stationClockMs() + leader.getAgeMs(stationId) + 2000),
+                null);
         leader.sendMessage(delivery);
         runForMs(50);
         return delivery;

@@ -76,15 +76,17 @@ class Iec104InteroperabilityTest {
                         new SimpleMeterRegistry()));
         // Four replies exceed the station's window k, so they need the gateway's acknowledgements.
         waitUntil(() -> leader.getWatermarks("A").size() >= 4);
-        leader.sendMessage(new DeliverCommand(new FieldCommand(
-                "p1",
-                1,
-                "A",
-                "A.Q0",
-                Action.CLOSE,
-                false,
-                leader.getReports("A").getLast().epoch(),
-                Long.MAX_VALUE)));
+        leader.sendMessage(new DeliverCommand(
+                new FieldCommand(
+                        "p1",
+                        1,
+                        "A",
+                        "A.Q0",
+                        Action.CLOSE,
+                        false,
+                        leader.getReports("A").getLast().epoch(),
+                        Long.MAX_VALUE),
+                null));
         waitUntil(() -> leader.getValues("A.Q0").contains(PointValue.CLOSED));
     }
 

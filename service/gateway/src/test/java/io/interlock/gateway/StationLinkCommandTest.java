@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class StationLinkCommandTest extends AbstractStationLinkTest {
     @Test
     void deliversACommandUnchanged() {
-        leader.sendMessage(new DeliverCommand(new FieldCommand("p1", 1, "A", "A.Q0", Action.CLOSE, true, 7, 900)));
+        leader.sendMessage(
+                new DeliverCommand(new FieldCommand("p1", 1, "A", "A.Q0", Action.CLOSE, true, 7, 900), null));
         runForMs(5);
         assertThat(station.commands)
                 .singleElement()
@@ -45,7 +46,8 @@ class StationLinkCommandTest extends AbstractStationLinkTest {
         follower.term = 1;
         runUntil(() -> follower.getSnapshotReports("A").stream()
                 .anyMatch(report -> report.snapshot().incarnation() == 2));
-        leader.sendMessage(new DeliverCommand(new FieldCommand("p1", 1, "A", "A.Q0", Action.CLOSE, false, 7, 900)));
+        leader.sendMessage(
+                new DeliverCommand(new FieldCommand("p1", 1, "A", "A.Q0", Action.CLOSE, false, 7, 900), null));
         runForMs(300);
         assertThat(station.commands).isEmpty();
     }

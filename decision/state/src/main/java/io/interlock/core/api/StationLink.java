@@ -2,6 +2,7 @@ package io.interlock.core.api;
 
 import io.interlock.core.format.SinceLevel;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param gateways the gateways that have a link to the station
  * @param pendingDevices the devices that the station is moving without an outstanding permit, as after a restore
  * @param activeGateway the gateway whose IEC 104 connection provides the readings and sends the commands
+ * @param problems why each gateway cannot fully read an IEC 104 station, with the setting that would help
  */
 public record StationLink(
         String station,
@@ -18,7 +20,8 @@ public record StationLink(
         @Nullable Long ageMs,
         List<String> gateways,
         List<String> pendingDevices,
-        @SinceLevel(2) @Nullable String activeGateway)
+        @SinceLevel(2) @Nullable String activeGateway,
+        @SinceLevel(2) Map<String, String> problems)
         implements Resource {
     public static final long MAX_AGE_MS = 2_000;
 

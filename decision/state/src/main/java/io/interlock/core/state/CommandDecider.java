@@ -20,7 +20,6 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.model.SwitchKind;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.Remedies;
 import io.interlock.core.rules.Verdict;
@@ -30,6 +29,7 @@ import io.interlock.core.state.log.PermitRecord.Delivery;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.telemetry.OperatingTimes;
 import io.interlock.core.topology.Preview;
 import io.interlock.core.topology.SectionSet;
 import java.util.ArrayList;
@@ -42,10 +42,6 @@ import org.jspecify.annotations.Nullable;
 final class CommandDecider {
     /** Openings may repeat on a device whose earlier commands are unresolved; this bounds them. */
     private static final int MAX_COMMANDS_IN_FIELD_PER_DEVICE = 1_000;
-
-    private static final long BREAKER_OPERATING_TIME_MS = 10_000;
-    private static final long MOTOR_DRIVE_OPERATING_TIME_MS = 30_000;
-    private static final long SYNCHRONIZER_WAIT_MS = 600_000;
 
     private final DecisionContext context;
     private final InterlockState state;
@@ -286,10 +282,8 @@ final class CommandDecider {
                 permit.synchronize(),
                 stream.epoch(),
                 deadlineMs);
-        long operatingTimeMs = (model.getSwitchKind(command.device()) == SwitchKind.BREAKER
-                        ? BREAKER_OPERATING_TIME_MS
-                        : MOTOR_DRIVE_OPERATING_TIME_MS)
-                + (command.synchronize() ? SYNCHRONIZER_WAIT_MS : 0);
+        long operatingTimeMs =
+                OperatingTimes.computeOperatingTimeMs(model.getSwitchKind(command.device()), command.synchronize());
         return new PermitRecord(
                 permit.withState(PermitState.DISPATCHED, ""),
                 SectionSet.EMPTY,

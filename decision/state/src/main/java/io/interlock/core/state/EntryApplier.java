@@ -75,6 +75,7 @@ final class EntryApplier {
             }
             case EntryContent.Observations observations ->
                 state.getSupervision().getPilot().applyObservations(observations, state.getModel(), transaction);
+            case EntryContent.LinkProblems problems -> state.getTables().applyLinkProblems(problems, transaction);
             case EntryContent.AlarmChanges alarms -> alarms.changes().forEach(transaction::changeAlarm);
             case EntryContent.Answer answer -> applyAnswer(answer);
         }

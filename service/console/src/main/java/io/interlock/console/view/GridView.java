@@ -220,6 +220,7 @@ public final class GridView {
                 model.getStations().getName(station),
                 maxKv,
                 links.get(station).status(),
+                links.get(station).problems(),
                 List.copyOf(islands),
                 unknownPointCount,
                 hasEarth,

@@ -2,10 +2,10 @@ package io.interlock.gateway.driver;
 
 import io.interlock.core.ControlCharacters;
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.PointImage;
 import io.interlock.gateway.stream.StationSession;
+import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
@@ -57,7 +57,7 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
 
     protected abstract void handleTimer(long nowNs);
 
-    protected abstract void handleCommand(FieldCommand command, long nowNs);
+    protected abstract void handleCommand(DeliverCommand delivery, long nowNs);
 
     /** Runs once, after either end has closed the connection. */
     protected void handleClose(String reason, boolean isClosedByPeer) {}
@@ -92,8 +92,8 @@ public abstract class DriverSession implements ConnectionHandler, StationSession
     }
 
     @Override
-    public final void deliverCommand(FieldCommand command) {
-        loop.execute(() -> runIfOpen(() -> handleCommand(command, loop.getMonotonicTimeNs())));
+    public final void deliverCommand(DeliverCommand delivery) {
+        loop.execute(() -> runIfOpen(() -> handleCommand(delivery, loop.getMonotonicTimeNs())));
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.link.LinkLayer;
+import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import io.interlock.transport.Connection;
 import io.interlock.transport.EventLoop;
 import java.time.ZoneId;
@@ -99,11 +100,12 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
-    protected void handleCommand(FieldCommand command, long nowNs) {
+    protected void handleCommand(DeliverCommand delivery, long nowNs) {
+        FieldCommand command = delivery.command();
         // Any other command belongs to the other gateway's connection, or to one that has ended.
         if (command.stationEpoch() == epoch && command.incarnation() == clusterAtOpen.incarnation()) {
             listener.onCommand(command);
-            transfer.submitCommand(command, command.synchronize() ? 630_000 : 30_000);
+            transfer.submitCommand(command, delivery.getOperatingTimeBoundMs());
             transfer.sendDueRequests(nowNs);
         }
     }

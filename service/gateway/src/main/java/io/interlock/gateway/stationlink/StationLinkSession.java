@@ -7,6 +7,7 @@ import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.DriverSession;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.ClusterView;
+import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import io.interlock.protocol.station.CommandState;
 import io.interlock.protocol.station.CommandUpdate;
 import io.interlock.protocol.station.GatewayMessage;
@@ -119,7 +120,8 @@ final class StationLinkSession extends DriverSession {
     }
 
     @Override
-    protected void handleCommand(FieldCommand command, long nowNs) {
+    protected void handleCommand(DeliverCommand delivery, long nowNs) {
+        FieldCommand command = delivery.command();
         sendMessage(GatewayMessage.newBuilder().setCommand(StationMessages.toCommand(command)));
     }
 

@@ -1,6 +1,5 @@
 package io.interlock.gateway.uplink;
 
-import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stream.ChangeStream;
@@ -8,6 +7,7 @@ import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.LogClock;
 import io.interlock.gateway.stream.StreamQueue;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
+import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -101,12 +101,12 @@ final class ActiveStreams {
         }
     }
 
-    /** Passes {@code command} to the station's session. Without a link it is dropped; the leader sends it again. */
-    void deliverCommand(FieldCommand command) {
-        ChangeStream stream = streamsByStation.get(command.station());
+    /** Passes {@code delivery} to the station's session. Without a link it is dropped; the leader sends it again. */
+    void deliverCommand(DeliverCommand delivery) {
+        ChangeStream stream = streamsByStation.get(delivery.command().station());
         if (stream != null) {
             metrics.commands().increment();
-            stream.getSession().deliverCommand(command);
+            stream.getSession().deliverCommand(delivery);
         }
     }
 

@@ -1,11 +1,15 @@
 package io.interlock.protocol.gateway;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.format.SinceLevel;
+import io.interlock.core.model.SwitchKind;
 import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.telemetry.OperatingTimes;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +60,18 @@ public sealed interface ReplicaToGateway {
      * Carries a committed dispatch. The leader may send it to every gateway, any number of times: only the owner of the
      * command's epoch executes it, and only once.
      */
-    record DeliverCommand(FieldCommand command) implements ReplicaToGateway {}
+    record DeliverCommand(
+            FieldCommand command,
+
+            @SinceLevel(value = 2, omittable = true) @Nullable
+            Long operatingTimeMs) implements ReplicaToGateway {
+        /** Returns the device's longest operating time or, if the leader's format lacks it, that of the slowest kind. */
+        public long getOperatingTimeBoundMs() {
+            return requireNonNullElse(
+                    operatingTimeMs,
+                    OperatingTimes.computeOperatingTimeMs(SwitchKind.DISCONNECTOR, command.synchronize()));
+        }
+    }
 
     /** The committed alarms that this gateway raised. It answers an {@link GatewayToReplica.AlarmReport}, and follows a clearing. */
     @SinceLevel(2)

@@ -2,6 +2,7 @@ package io.interlock.protocol.http;
 
 import io.interlock.core.api.StationLink;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One station in the grid overview.
@@ -14,6 +15,7 @@ public record StationSummary(
         String name,
         double maxKv,
         StationLink.Status link,
+        Map<String, String> linkProblems,
         List<Integer> islands,
         int unknownPointCount,
         boolean hasEarth,

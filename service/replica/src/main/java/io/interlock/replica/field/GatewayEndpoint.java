@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.Alarm;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.telemetry.OperatingTimes;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
@@ -187,7 +189,8 @@ public final class GatewayEndpoint implements CommitListener {
                 leader.diagnoses().sendUnconfirmedEvents(session);
                 sendCatalog(leader.catalog(), session);
             }
-            case GatewayToReplica.LinkProblemReport report -> {}
+            case GatewayToReplica.LinkProblemReport report ->
+                leader.diagnoses().logProblems(session.getGatewayId(), report.problemsByStation());
             case GatewayToReplica.UnconfirmedEventReport report ->
                 leader.diagnoses().relayUnconfirmedEvents(session, report);
             case ReportBatch batch -> handleBatch(leader, session, batch, frameBytes);
@@ -287,6 +290,7 @@ public final class GatewayEndpoint implements CommitListener {
     private void logLinkLoss(String gatewayId) {
         if (leadership != null) {
             leadership.streams().removeGateway(gatewayId);
+            leadership.diagnoses().logProblems(gatewayId, Map.of());
 
             leadership.activeGateways().removeGateway(gatewayId);
             leadership
@@ -322,9 +326,13 @@ public final class GatewayEndpoint implements CommitListener {
         }
     }
 
-    private static void sendCommands(List<FieldCommand> commands, Collection<GatewaySession> sessions) {
+    private void sendCommands(List<FieldCommand> commands, Collection<GatewaySession> sessions) {
         for (FieldCommand command : commands) {
-            sessions.forEach(session -> session.sendMessage(new ReplicaToGateway.DeliverCommand(command)));
+            GridModel model = context.committed().getState().getModel();
+            long operatingTimeMs = OperatingTimes.computeOperatingTimeMs(
+                    model.getSwitchKind(model.getPoints().requireIndex(command.device())), command.synchronize());
+            sessions.forEach(
+                    session -> session.sendMessage(new ReplicaToGateway.DeliverCommand(command, operatingTimeMs)));
         }
     }
 

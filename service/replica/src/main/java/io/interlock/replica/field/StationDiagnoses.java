@@ -1,6 +1,8 @@
 package io.interlock.replica.field;
 
+import io.interlock.core.api.StationLink;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.sequencer.Sequencer;
@@ -21,6 +23,20 @@ final class StationDiagnoses {
     StationDiagnoses(Sequencer sequencer, Collection<GatewaySession> sessions) {
         this.sequencer = sequencer;
         this.sessions = sessions;
+    }
+
+    /** Logs the differences between {@code problemsByStation} and the logged problems of {@code gateway}. */
+    void logProblems(String gateway, Map<String, String> problemsByStation) {
+        Map<String, String> changes = new TreeMap<>();
+        for (StationLink link : sequencer.getSpeculativeState().getStationLinks()) {
+            String problem = problemsByStation.getOrDefault(link.station(), "");
+            if (!problem.equals(link.problems().getOrDefault(gateway, ""))) {
+                changes.put(link.station(), problem);
+            }
+        }
+        if (!changes.isEmpty()) {
+            sequencer.submitReport(new EntryContent.LinkProblems(gateway, changes));
+        }
     }
 
     void relayUnconfirmedEvents(GatewaySession sender, GatewayToReplica.UnconfirmedEventReport report) {

@@ -15,6 +15,7 @@ import io.interlock.core.telemetry.RelayedCommand;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.StationSetup;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome that a log entry records. */
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = EntryContent.Bootstrap.class, name = "bootstrap"),
     @JsonSubTypes.Type(value = EntryContent.Restore.class, name = "restore"),
     @JsonSubTypes.Type(value = EntryContent.Telemetry.class, name = "telemetry"),
+    @JsonSubTypes.Type(value = EntryContent.LinkProblems.class, name = "linkProblems"),
     @JsonSubTypes.Type(value = EntryContent.AlarmChanges.class, name = "alarmChanges"),
     @JsonSubTypes.Type(value = EntryContent.Setups.class, name = "setups"),
     @JsonSubTypes.Type(value = EntryContent.Relay.class, name = "relay"),
@@ -122,4 +124,8 @@ public sealed interface EntryContent {
             this(receipt, permit, List.of());
         }
     }
+
+    /** The changed link problems of one gateway. An empty text ends a problem. */
+    @SinceLevel(2)
+    record LinkProblems(String gateway, Map<String, String> problemsByStation) implements EntryContent {}
 }

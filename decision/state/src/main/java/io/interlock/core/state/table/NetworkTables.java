@@ -9,6 +9,7 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.topology.RetainedReadings.RetainedReading;
 import java.util.Base64;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the replicated state that is indexed by the active model, and is rebuilt when that model changes. */
@@ -108,6 +109,14 @@ public record NetworkTables(
         model.prepareMigration(grid.getCompiledModel());
         ModelMigration migration = model.getMigration(grid.getCompiledModel());
         StationTable unused = stations.migrateTable(grid.migrateVersions(model, migration, 0), migration, logTimeMs);
+    }
+
+    public void applyLinkProblems(EntryContent.LinkProblems content, Transaction transaction) {
+        new TreeMap<>(content.problemsByStation()).forEach((stationId, problem) -> {
+            int station = grid.getModel().getStations().requireIndex(stationId);
+            stations.setStream(
+                    station, stations.getStream(station).withProblem(content.gateway(), problem), transaction);
+        });
     }
 
     public void applyTelemetry(EntryContent.Telemetry telemetry, Transaction transaction) {

@@ -5,7 +5,9 @@ import io.interlock.core.api.StationLink.Status;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.telemetry.StationReport.Watermark;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +30,10 @@ public record StationStream(
         List<String> pendingDevices,
         @SinceLevel(2) @Nullable String activeGateway,
         @SinceLevel(2) @Nullable Long clockErrorMs,
-        @SinceLevel(2) long maxCommandDelayMs) {
+        @SinceLevel(2) long maxCommandDelayMs,
+        @SinceLevel(2) Map<String, String> problems) {
     static final StationStream INITIAL =
-            new StationStream(Coverage.NONE, 0, 0, 0, null, List.of(), List.of(), null, null, 0);
+            new StationStream(Coverage.NONE, 0, 0, 0, null, List.of(), List.of(), null, null, 0, Map.of());
 
     /** What the applied reports cover. Only a snapshot leads to {@link #COMPLETE}. */
     public enum Coverage {
@@ -87,7 +90,8 @@ public record StationStream(
                         pendingDevices,
                         activeGateway,
                         clockErrorMs + errorMs,
-                        maxCommandDelayMs);
+                        maxCommandDelayMs,
+                        problems);
     }
 
     /** Returns the first log time at which the readings are too old. */
@@ -106,7 +110,8 @@ public record StationStream(
                 pendingDevices,
                 activeGateway,
                 clockErrorMs,
-                maxCommandDelayMs);
+                maxCommandDelayMs,
+                problems);
     }
 
     StationStream withWatermark(Watermark newWatermark) {
@@ -120,7 +125,8 @@ public record StationStream(
                 pendingDevices,
                 activeGateway,
                 clockErrorMs,
-                maxCommandDelayMs);
+                maxCommandDelayMs,
+                problems);
     }
 
     StationStream withActiveGateway(String gateway) {
@@ -134,7 +140,8 @@ public record StationStream(
                 pendingDevices,
                 gateway,
                 clockErrorMs,
-                maxCommandDelayMs);
+                maxCommandDelayMs,
+                problems);
     }
 
     StationStream withLink(String gateway, boolean isUp) {
@@ -155,6 +162,25 @@ public record StationStream(
                 pendingDevices,
                 isUp || !gateway.equals(activeGateway) ? activeGateway : null,
                 clockErrorMs,
-                maxCommandDelayMs);
+                maxCommandDelayMs,
+                problems);
+    }
+
+    /** An empty {@code problem} removes that of {@code gateway}. */
+    StationStream withProblem(String gateway, String problem) {
+        Map<String, String> newProblems = new TreeMap<>(problems);
+        newProblems.compute(gateway, (key, previous) -> problem.isEmpty() ? null : problem);
+        return new StationStream(
+                coverage,
+                epoch,
+                sequence,
+                lastDataMs,
+                watermark,
+                gateways,
+                pendingDevices,
+                activeGateway,
+                clockErrorMs,
+                maxCommandDelayMs,
+                newProblems);
     }
 }

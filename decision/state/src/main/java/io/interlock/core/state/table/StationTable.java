@@ -105,7 +105,8 @@ public final class StationTable {
                 ageMs,
                 stream.gateways(),
                 stream.pendingDevices(),
-                stream.activeGateway());
+                stream.activeGateway(),
+                stream.problems());
     }
 
     byte[] getReportedCodes() {
@@ -149,6 +150,7 @@ public final class StationTable {
         }
         if (affectsReadings
                 || !stream.gateways().equals(previous.gateways())
+                || !stream.problems().equals(previous.problems())
                 || !Objects.equals(stream.activeGateway(), previous.activeGateway())) {
             transaction.emitEvent(getLink(station, transaction.getLogTimeMs()));
         }

@@ -65,7 +65,8 @@ final class TelemetryApplier {
                 snapshot == null ? previous.pendingDevices() : findPendingDevices(snapshot, previous),
                 previous.activeGateway(),
                 computeClockErrorMs(report, previous),
-                snapshot == null ? previous.maxCommandDelayMs() : snapshot.maxCommandDelayMs());
+                snapshot == null ? previous.maxCommandDelayMs() : snapshot.maxCommandDelayMs(),
+                previous.problems());
         stations.setStream(station, stream, transaction);
         if (snapshot != null || report.watermark() != null) {
             // Either one restates every reading, which completes a command whose acknowledgement came after the move.

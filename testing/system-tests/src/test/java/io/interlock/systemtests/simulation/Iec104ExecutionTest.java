@@ -1,0 +1,108 @@
+package io.interlock.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.Submission;
+import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.model.Action;
+import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.simulator.ControlMessages;
+import io.interlock.simulator.iec104.OutstationBehavior;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Station A of the simulated cluster imitates real IEC 104 outstations. */
+class Iec104ExecutionTest {
+    @TempDir
+    Path directory;
+
+    private SimulatedCluster cluster;
+    private int requestCount;
+
+    @ParameterizedTest
+    @EnumSource
+    void staysFreshAndNeverEarthsDuringAClose(OutstationBehavior behavior) {
+        startCluster(behavior, OutstationBehavior.HIDDEN_TRAVEL);
+        String activeGateway = getLink().activeGateway();
+        Permit permit = dispatchClose("A.Q9").permit();
+        for (int step = 0; step < 100; step++) {
+            cluster.runForMs(100);
+            assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+            assertThat(getLink().activeGateway()).isEqualTo(activeGateway);
+            assertThat(dispatchClose("B.Q8").outcome()).isEqualTo(Outcome.REFUSED);
+        }
+
+        assertThat(getState(permit)).isEqualTo(PermitState.COMPLETED);
+        assertThat(getLink().problems()).isEmpty();
+    }
+
+    @Test
+    void failsAStuckBreakerAfterItsOperatingTime() {
+        startCluster(OutstationBehavior.OPERATE_ON_SELECT);
+        var unused = cluster.field.updateDevice(
+                "A.SPARE",
+                Json.read(
+                        "{\"stuck\": \"AT_START\"}".getBytes(StandardCharsets.UTF_8),
+                        ControlMessages.DeviceUpdate.class));
+        Permit permit = dispatchClose("A.SPARE").permit();
+        cluster.runForMs(10_000);
+        assertThat(getState(permit)).isEqualTo(PermitState.DISPATCHED);
+        cluster.runForMs(1200);
+
+        assertThat(getState(permit)).isEqualTo(PermitState.FAILED);
+    }
+
+    @Test
+    void reportsWhyAStationDoesNotLinkUntilItDoes() {
+        startCluster(OutstationBehavior.BUSY_POLLS);
+        cluster.restartStation("A", 3000);
+        cluster.runForMs(2500);
+        assertThat(getLink().problems()).containsOnlyKeys("g1", "g2");
+        cluster.runForMs(3000);
+        assertThat(getLink().problems()).isEmpty();
+        cluster.impairStation("A", false, 1200);
+        cluster.runForMs(5000);
+
+        assertThat(getLink().problems().get("g1")).contains("takes longer than 1000 ms", "interrogationGroup");
+    }
+
+    private void startCluster(OutstationBehavior first, OutstationBehavior... others) {
+        cluster = new SimulatedCluster(
+                1,
+                3,
+                RuleModes.DEFAULTS,
+                Iec104Field.create(Map.of("A", EnumSet.of(first, others)), directory.resolve("points.csv")));
+        cluster.runForMs(2000);
+    }
+
+    private StationLink getLink() {
+        return cluster.log.getState().getStationLinks().getFirst();
+    }
+
+    private Decision dispatchClose(String device) {
+        Request request = new Request.Command("request-" + ++requestCount, device, Action.CLOSE, false, null, true);
+        cluster.group.awaitResult(
+                cluster.group.findLeader().orElseThrow().getService().submitRequest(new Submission("alice", request)));
+        return cluster.log.listChanges(Decision.class).getLast();
+    }
+
+    private PermitState getState(Permit permit) {
+        return cluster.log.listChanges(Permit.class).stream()
+                .filter(change -> change.id().equals(permit.id()))
+                .toList()
+                .getLast()
+                .state();
+    }
+}
