@@ -20,6 +20,20 @@
       <artifactId>interlock-fault-harness</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
+      <artifactId>interlock-planning</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
+      <artifactId>interlock-state</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
     <!-- JMH is under the GPL, so it and the classes that use it stay in test scope. -->
     <dependency>
       <groupId>org.openjdk.jmh</groupId>

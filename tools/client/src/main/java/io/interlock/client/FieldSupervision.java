@@ -9,11 +9,13 @@ import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.AlarmList;
 import io.interlock.core.api.MovementPage;
 import io.interlock.core.api.ObservationPage;
+import io.interlock.core.api.OpenSwitchList;
 import io.interlock.core.api.PilotReport;
 import io.interlock.core.api.PointStatus;
 import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.StationCommissioning;
+import io.interlock.core.api.SwitchRelease;
 import io.vertx.core.http.HttpMethod;
 import java.io.OutputStream;
 import java.util.List;
@@ -60,6 +62,17 @@ public final class FieldSupervision {
     /** Returns one page, newest first. {@code filters} are the query parameters of {@code GET /v1/observations}. */
     public CompletableFuture<ObservationPage> searchObservations(Map<String, String> filters) {
         return caller.getLargeResource("/v1/observations" + encodeQuery(filters), ObservationPage.class);
+    }
+
+    /** Returns the tripped and switched-off devices of {@code station}, or of all stations if it is null. */
+    public CompletableFuture<OpenSwitchList> listOpenSwitches(@Nullable String station) {
+        return caller.getLargeResource(
+                "/v1/open-switches" + encodeQuery(station == null ? Map.of() : Map.of("station", station)),
+                OpenSwitchList.class);
+    }
+
+    public CompletableFuture<SwitchRelease> releaseSwitches(Request.ReleaseSwitches request) {
+        return caller.postJson("/v1/switch-releases", request, SwitchRelease.class);
     }
 
     public CompletableFuture<PilotReport> getPilotReport() {

@@ -14,14 +14,19 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Tag;
+import io.interlock.core.api.User;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
+import io.interlock.core.schedule.Remedy;
+import io.interlock.core.schedule.RemedyRequest;
 import io.interlock.core.schedule.Schedule;
 import io.interlock.core.schedule.ScheduleReport;
+import io.interlock.core.schedule.SupplyPlan;
+import io.interlock.core.schedule.SupplyRequest;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
@@ -186,6 +191,24 @@ public final class Session {
 
     public CompletableFuture<Plan> createPlan(PlanRequest request) {
         return caller.sendJson(HttpMethod.POST, "/v1/plans", request, RetryPolicy.AFTER_FAILURE, Plan.class);
+    }
+
+    public CompletableFuture<SupplyPlan> createSupplyPlan(SupplyRequest request) {
+        return caller.sendJson(
+                HttpMethod.POST, "/v1/supply-plans", request, RetryPolicy.AFTER_FAILURE, SupplyPlan.class);
+    }
+
+    /** Returns the plan that undoes {@code schedule}, as far as it has run. */
+    public CompletableFuture<Plan> reverseSchedule(Schedule schedule) {
+        return caller.sendJson(HttpMethod.POST, "/v1/reversals", schedule, RetryPolicy.AFTER_FAILURE, Plan.class);
+    }
+
+    public CompletableFuture<Remedy> findRemedy(RemedyRequest request) {
+        return caller.sendJson(HttpMethod.POST, "/v1/remedies", request, RetryPolicy.AFTER_FAILURE, Remedy.class);
+    }
+
+    public CompletableFuture<User> getUser() {
+        return caller.getResource("/v1/me", User.class);
     }
 
     public CompletableFuture<GridOverview> getOverview() {

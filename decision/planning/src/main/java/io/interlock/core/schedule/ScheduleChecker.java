@@ -5,6 +5,7 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.study.Study;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,17 +16,13 @@ public final class ScheduleChecker {
     /** Checks each step after all earlier ones, up to the first refusal that cannot be overridden. {@code state} is not changed. */
     public static ScheduleReport checkSchedule(InterlockState state, Schedule schedule) {
         List<ScheduleStep> steps = schedule.steps();
-        if (steps.isEmpty() || steps.size() > Schedule.MAX_STEP_COUNT) {
-            throw RejectedException.createInvalid(
-                    "The schedule has " + steps.size() + " steps; expected 1 to " + Schedule.MAX_STEP_COUNT);
-        }
         Study study = new Study(state);
         List<Command> commands = resolveSteps(study, steps);
         List<ScheduleReport.StepResult> results = new ArrayList<>();
         Integer firstUnsafeStep = null;
         for (Command command : commands) {
             int number = results.size() + 1;
-            List<Reason> reasons = study.executeCommand(command, Reason::allowsOverride);
+            List<Reason> reasons = study.checkCommand(command);
             boolean isExecutable = reasons.stream().allMatch(Reason::allowsOverride);
             String station = state.getModel().getSwitch(command.device()).station();
             results.add(new ScheduleReport.StepResult(
@@ -41,16 +38,22 @@ public final class ScheduleChecker {
             if (!isExecutable) {
                 return new ScheduleReport(state.getVersion(), false, false, firstUnsafeStep, List.copyOf(results));
             }
+            study.applyCommand(command);
         }
         return new ScheduleReport(
                 state.getVersion(), firstUnsafeStep == null, true, firstUnsafeStep, List.copyOf(results));
     }
 
-    private static List<Command> resolveSteps(Study study, List<ScheduleStep> steps) {
+    /** Returns the commands of {@code steps}, or throws {@link RejectedException} with the number of the invalid step. */
+    public static List<Command> resolveSteps(Study study, List<ScheduleStep> steps) {
+        if (steps.isEmpty() || steps.size() > Schedule.MAX_STEP_COUNT) {
+            throw RejectedException.createInvalid(
+                    "The schedule has " + steps.size() + " steps; expected 1 to " + Schedule.MAX_STEP_COUNT);
+        }
         List<Command> commands = new ArrayList<>();
         for (ScheduleStep step : steps) {
             try {
-                commands.add(study.resolveStep(step));
+                commands.add(study.resolveCommand(step.device(), step.action(), step.synchronize()));
             } catch (RejectedException e) {
                 throw RejectedException.createInvalid("Step " + (commands.size() + 1) + ": " + e.getMessage());
             }

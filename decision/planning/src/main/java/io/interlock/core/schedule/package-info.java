@@ -1,2 +1,2 @@
-/** Studies and plans switching sequences on a copy of the live state. Nothing here yields a permit. */
+/** Schedules, plans and remedies as the API exchanges them, and the cumulative check of a schedule. */
 package io.interlock.core.schedule;

@@ -3,6 +3,7 @@ package io.interlock.core.api;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.Action;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A user's request to change replicated state. */
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Request.RemoveTag.class, name = "removeTag"),
     @JsonSubTypes.Type(value = Request.AcknowledgeAlarm.class, name = "acknowledgeAlarm"),
     @JsonSubTypes.Type(value = Request.AcknowledgeAlarms.class, name = "acknowledgeAlarms"),
+    @JsonSubTypes.Type(value = Request.ReleaseSwitches.class, name = "releaseSwitches"),
     @JsonSubTypes.Type(value = Request.ClearAlarm.class, name = "clearAlarm"),
     @JsonSubTypes.Type(value = Request.VerifyPoint.class, name = "verifyPoint"),
     @JsonSubTypes.Type(value = Request.VerifyStation.class, name = "verifyStation"),
@@ -187,4 +189,20 @@ public sealed interface Request {
 
     /** Commits an entry without effect, which measures the lower bound of latency. Yields an {@link Acknowledgement}. */
     record NoOperation(@Nullable String requestId) implements Request {}
+
+    /**
+     * Lets plans close {@code devices}, or withdraws that. The reply is a {@link SwitchRelease}.
+     *
+     * @param networkVersion the version that the operator has seen; a device that has moved since is skipped
+     */
+    @SinceLevel(2)
+    record ReleaseSwitches(
+            @Nullable String requestId,
+            List<String> devices,
+            boolean withdraw,
+            @Nullable Long networkVersion,
+            String justification)
+            implements Request {
+        public static final int MAX_DEVICE_COUNT = 500;
+    }
 }

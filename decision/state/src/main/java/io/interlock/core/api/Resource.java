@@ -15,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
     @JsonSubTypes.Type(value = StationCommissioning.class, name = "stationCommissioning"),
     @JsonSubTypes.Type(value = Tag.class, name = "tag"),
     @JsonSubTypes.Type(value = AdminChange.class, name = "adminChange"),
+    @JsonSubTypes.Type(value = SwitchRelease.class, name = "switchRelease"),
     @JsonSubTypes.Type(value = Token.class, name = "token"),
     @JsonSubTypes.Type(value = StationLink.class, name = "link"),
     @JsonSubTypes.Type(value = Acknowledgement.class, name = "acknowledgement")
@@ -29,6 +30,7 @@ public sealed interface Resource
                 Observation,
                 PointVerification,
                 StationCommissioning,
+                SwitchRelease,
                 Tag,
                 AdminChange,
                 Token,

@@ -17,12 +17,14 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.StationCommissioning;
+import io.interlock.core.api.SwitchRelease;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.state.supervision.OpenSwitches;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.Transaction;
@@ -140,6 +142,7 @@ final class EntryApplier {
             case AlarmList list ->
                 list.alarms()
                         .forEach(alarm -> state.getSupervision().getAlarms().applyAlarm(alarm, transaction));
+            case SwitchRelease release -> OpenSwitches.applyRelease(state.getSupervision(), state.getModel(), release);
             case PointVerification point ->
                 applyVerifications(state.getPointStatus(point.id()).station(), List.of(point));
             case StationCommissioning station -> applyVerifications(station.station(), station.points());

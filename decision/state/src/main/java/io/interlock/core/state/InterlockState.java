@@ -10,6 +10,7 @@ import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.GridSettings;
 import io.interlock.core.api.LastKnownValue;
 import io.interlock.core.api.Movement;
+import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PilotReport;
 import io.interlock.core.api.PointStatus;
@@ -31,10 +32,12 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.supervision.Commissioning;
+import io.interlock.core.state.supervision.OpenSwitches;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.ProxyTable;
 import io.interlock.core.state.table.StationStream;
+import io.interlock.core.state.table.TagTable;
 import io.interlock.core.state.table.TimedTable;
 import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.state.table.Transaction;
@@ -312,6 +315,11 @@ public final class InterlockState {
         return getSupervision().findLastMovement(device);
     }
 
+    /** Returns null unless {@code device} has tripped or is switched off. */
+    public @Nullable OpenSwitch findOpenSwitch(int device) {
+        return OpenSwitches.findOpenSwitch(getSupervision(), getTables(), device);
+    }
+
     /** Returns null if the reading of {@code point} is known, or never was. */
     public @Nullable LastKnownValue findLastKnownValue(int point) {
         return getSupervision().findLastKnownValue(point, getTables(), logTimeMs);
@@ -352,6 +360,11 @@ public final class InterlockState {
             throw RejectedException.createNotFound("station", stationId);
         }
         return station;
+    }
+
+    /** Returns the index of the switch or node that {@code tag} is on. */
+    public int findTagTarget(Tag tag) {
+        return TagTable.findTarget(tag, getTables().grid().getCompiledModel());
     }
 
     public List<AdminChange> getProposedChanges() {

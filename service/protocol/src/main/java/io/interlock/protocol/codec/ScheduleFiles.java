@@ -6,11 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.Action;
 import io.interlock.core.schedule.Plan;
+import io.interlock.core.schedule.Remedy;
 import io.interlock.core.schedule.Schedule;
 import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.core.schedule.SupplyPlan;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a switching schedule from JSON, or from CSV with the columns device, action, and optionally synchronize and note. */
 public final class ScheduleFiles {
@@ -19,21 +22,54 @@ public final class ScheduleFiles {
 
     private ScheduleFiles() {}
 
-    /** Also accepts the JSON of a {@link Plan}, so that a plan can be saved and then checked or run. */
+    /** Also accepts the JSON of a {@link Plan}, {@link SupplyPlan} or {@link Remedy}, so that one can be saved and then checked or run. */
     public static Schedule parseSchedule(byte[] content) {
-        if (!JSON_START.matcher(new String(content, UTF_8)).lookingAt()) {
+        return parseSchedule(content, null);
+    }
+
+    /** As {@link #parseSchedule(byte[])}, with only the order {@code orderNumber} of a supply plan unless that is null. */
+    public static Schedule parseSchedule(byte[] content, @Nullable Integer orderNumber) {
+        JsonNode json =
+                JSON_START.matcher(new String(content, UTF_8)).lookingAt() ? Json.read(content, JsonNode.class) : null;
+        if (json != null && json.has("orders")) {
+            return selectOrders(Json.read(content, SupplyPlan.class), orderNumber);
+        }
+        if (orderNumber != null) {
+            throw new InvalidInputException("only a supply plan has orders, so there is no order " + orderNumber);
+        }
+        if (json == null) {
             return new Schedule(CsvTable.parse(content, List.of("device", "action")).rows().stream()
                     .map(ScheduleFiles::parseStep)
                     .toList());
         }
-        if (!Json.read(content, JsonNode.class).has("feasible")) {
-            return Json.read(content, Schedule.class);
+        if (json.has("clearsRefusal")) {
+            return convertPlan(Json.read(content, Remedy.class).plan());
         }
-        Plan plan = Json.read(content, Plan.class);
-        if (!plan.feasible()) {
-            throw new InvalidInputException("the plan is not feasible: " + plan.obstacle());
+        return json.has("feasible") ? convertPlan(Json.read(content, Plan.class)) : Json.read(content, Schedule.class);
+    }
+
+    private static Schedule convertPlan(@Nullable Plan plan) {
+        if (plan == null || !plan.feasible()) {
+            throw new InvalidInputException(
+                    plan == null ? "the remedy has no steps" : "the plan is not feasible: " + plan.obstacle());
         }
         return new Schedule(plan.steps());
+    }
+
+    private static Schedule selectOrders(SupplyPlan plan, @Nullable Integer orderNumber) {
+        List<ScheduleStep> steps = plan.orders().stream()
+                .filter(order -> orderNumber == null || order.number() == orderNumber)
+                .flatMap(order -> order.steps().stream())
+                .toList();
+        if (orderNumber != null && steps.isEmpty()) {
+            throw new InvalidInputException("the plan has %d orders, so it has no order %d"
+                    .formatted(plan.orders().size(), orderNumber));
+        }
+        if (steps.size() > Schedule.MAX_STEP_COUNT) {
+            throw new InvalidInputException("the plan has %d steps, and a schedule at most %d; select one order"
+                    .formatted(steps.size(), Schedule.MAX_STEP_COUNT));
+        }
+        return new Schedule(steps);
     }
 
     private static ScheduleStep parseStep(CsvTable.Row row) {

@@ -25,7 +25,8 @@ class ScheduleFilesTest {
     void readsSpreadsheetsSchedulesAndPlans() {
         assertThat(parseText(SPREADSHEET)).isEqualTo(EXPECTED);
         assertThat(parseText(Json.format(EXPECTED))).isEqualTo(EXPECTED);
-        assertThat(parseText(Json.format(new Plan(1, true, EXPECTED.steps(), List.of(), null, List.of(), List.of()))))
+        assertThat(parseText(Json.format(new Plan(
+                        1, true, EXPECTED.steps(), List.of(), null, List.of(), List.of(), List.of(), List.of(), null))))
                 .isEqualTo(EXPECTED);
     }
 
@@ -35,8 +36,8 @@ class ScheduleFilesTest {
                 .hasMessage("line 3: action is \"shut\", expected OPEN or CLOSE");
         assertThatThrownBy(() -> parseText("device,action,synchronize\nQ0,close,maybe"))
                 .hasMessageContaining("\"maybe\"");
-        assertThatThrownBy(() ->
-                        parseText(Json.format(new Plan(1, false, List.of(), List.of(), "a tag", List.of(), List.of()))))
+        assertThatThrownBy(() -> parseText(Json.format(new Plan(
+                        1, false, List.of(), List.of(), "a tag", List.of(), List.of(), List.of(), List.of(), null))))
                 .hasMessageContaining("a tag");
     }
 

@@ -78,6 +78,10 @@ class ApiContractTest {
         callOperation("post", "/v1/what-if", "", "operator", "{'device':'Q0','action':'OPEN'}");
         callOperation("post", "/v1/tags", "", "operator", "{'kind':'DO_NOT_OPERATE','device':'Q9','note':'n'}");
         callOperation("post", "/v1/schedules", "", "operator", "{'steps':[{'device':'Q9','action':'OPEN'}]}");
+        callOperation("post", "/v1/reversals", "", "operator", "{'steps':[{'device':'Q9','action':'OPEN'}]}");
+        callOperation("post", "/v1/remedies", "", "operator", "{'device':'Q9','action':'OPEN'}");
+        callOperation("post", "/v1/supply-plans", "", "operator", "{}");
+        callOperation("post", "/v1/switch-releases", "", "operator", "{'devices':['Q0'],'justification':'j'}");
         callOperation("post", "/v1/plans", "", "operator", "{'goal':'RESTORE','equipment':'BUSBAR','id':'n2'}");
         callOperation(
                 "post",

@@ -26,7 +26,11 @@ public final class CheckCommand extends ClientCommand {
                 new WhatIfRequest(command.device, command.action, command.synchronize, command.overrideId, false);
         return runWithSession(session -> {
             WhatIfResult result = session.previewCommand(request).join();
-            return printResult(result, this::formatResult, result.outcome() != Outcome.REFUSED);
+            int exitCode = printResult(result, this::formatResult, result.outcome() != Outcome.REFUSED);
+            if (result.outcome() == Outcome.REFUSED) {
+                printHint(PlanTexts.formatRemedyHint(command.action, command.device));
+            }
+            return exitCode;
         });
     }
 

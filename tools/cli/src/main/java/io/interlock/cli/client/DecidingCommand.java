@@ -32,6 +32,11 @@ abstract class DecidingCommand extends ClientCommand {
                 printHint("To override it: interlock override request " + decision.decisionId()
                         + " --justification TEXT");
             }
+            if (decision.outcome() == Outcome.REFUSED
+                    && decision.reasons().stream()
+                            .anyMatch(reason -> reason.code().isRule() || reason.dependsOnUnknown())) {
+                printHint(PlanTexts.formatRemedyHint(decision.action(), decision.device()));
+            }
             if (!waitForField || decision.outcome() != Outcome.DISPATCHED) {
                 return decisionCode;
             }

@@ -1,67 +1,98 @@
 package io.interlock.cli.client;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
+import io.interlock.client.Session;
+import io.interlock.core.model.Action;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
-import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.core.schedule.Remedy;
+import io.interlock.core.schedule.RemedyRequest;
+import io.interlock.core.schedule.Schedule;
+import io.interlock.core.schedule.SupplyRequest;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Requests switching plans. */
 @AutoService(Subcommand.class)
-@Command(name = "plan", description = "Find the steps that take equipment out of service or return it.")
+@Command(
+        name = "plan",
+        description =
+                "Find checked steps: for an outage, to restore supply, to clear a refusal, or to undo a schedule.")
 public final class PlanCommand extends ClientCommand {
     private static final String EQUIPMENT = "line|transformer|busbar";
 
     @Command(name = "isolate", description = "Plan to isolate and earth equipment.")
     int planIsolation(
             @Parameters(paramLabel = EQUIPMENT) PlanRequest.Equipment equipment,
-            @Parameters(paramLabel = "ID") String id) {
-        return printPlan(new PlanRequest(PlanRequest.Goal.ISOLATE_AND_EARTH, equipment, id));
+            @Parameters(paramLabel = "ID") String id,
+            @Option(
+                            names = "--further-out",
+                            description = "Isolate beyond switches that are tagged or have an unknown position.")
+                    boolean furtherOut) {
+        return printPlan(session -> session.createPlan(
+                new PlanRequest(PlanRequest.Goal.ISOLATE_AND_EARTH, equipment, id, furtherOut, false)));
     }
 
     @Command(name = "restore", description = "Plan to return equipment to service.")
     int planRestoration(
             @Parameters(paramLabel = EQUIPMENT) PlanRequest.Equipment equipment,
-            @Parameters(paramLabel = "ID") String id) {
-        return printPlan(new PlanRequest(PlanRequest.Goal.RESTORE, equipment, id));
+            @Parameters(paramLabel = "ID") String id,
+            @Option(names = "--close-normally-open", description = "Connect the normally open ends too.")
+                    boolean closeNormallyOpen) {
+        return printPlan(session ->
+                session.createPlan(new PlanRequest(PlanRequest.Goal.RESTORE, equipment, id, false, closeNormallyOpen)));
     }
 
-    private int printPlan(PlanRequest request) {
+    @Command(
+            name = "supply",
+            description = "Plan to restore supply to one load, one station or, by default, the whole grid.")
+    int planSupply(
+            @Option(names = "--load", paramLabel = "ID", description = "Only this load.") @Nullable String load,
+            @Option(names = "--station", paramLabel = "ID", description = "Only this station.") @Nullable
+                    String station) {
+        return printReply(
+                session -> session.createSupplyPlan(new SupplyRequest(load, station)), PlanTexts::formatSupplyPlan);
+    }
+
+    @Command(name = "reverse", description = "Plan to undo a schedule or plan, as far as it has run.")
+    int planReversal(@Mixin ScheduleFile file) {
+        Schedule schedule = file.readSchedule();
+        return printPlan(session -> session.reverseSchedule(schedule));
+    }
+
+    @Command(name = "clear", description = "Plan the steps that clear the refusal of a command.")
+    int planRemedy(
+            @Parameters(paramLabel = "open|close") Action action, @Parameters(paramLabel = "DEVICE") String device) {
         return runWithSession(session -> {
-            Plan plan = session.createPlan(request).join();
-            return printResult(plan, PlanCommand::formatPlan, plan.feasible());
+            Remedy remedy =
+                    session.findRemedy(new RemedyRequest(device, action, false)).join();
+            String headline = "%s %s is %s at version %d"
+                    .formatted(
+                            action,
+                            device,
+                            remedy.reasons().isEmpty() ? "permitted" : "refused",
+                            remedy.networkVersion());
+            return printResult(
+                    remedy,
+                    ignored -> Stream.concat(
+                            TextFormats.formatVerdict(headline, remedy.reasons(), List.of()),
+                            PlanTexts.formatRemedy(remedy)),
+                    remedy.reasons().isEmpty() || remedy.clearsRefusal());
         });
     }
 
-    private static Stream<String> formatPlan(Plan plan) {
-        String headline = plan.feasible()
-                ? "Plan of %d steps, %s at version %d"
-                        .formatted(
-                                plan.steps().size(),
-                                plan.overrides().isEmpty() ? "safe" : "possible only with overrides",
-                                plan.networkVersion())
-                : "No plan:" + (plan.reasons().isEmpty() ? " " + plan.obstacle() : "");
-        Stream<String> steps = IntStream.range(0, plan.steps().size()).mapToObj(index -> {
-            ScheduleStep step = plan.steps().get(index);
-            return "%3d. %-5s %s%s  %s"
-                    .formatted(
-                            index + 1,
-                            step.action(),
-                            step.device(),
-                            step.synchronize() ? " (synchronize)" : "",
-                            requireNonNullElse(step.note(), ""));
+    private int printPlan(Function<Session, CompletableFuture<Plan>> request) {
+        return runWithSession(session -> {
+            Plan plan = request.apply(session).join();
+            return printResult(plan, PlanTexts::formatPlan, plan.feasible());
         });
-        Stream<String> overrides = plan.overrides().stream()
-                .flatMap(override -> TextFormats.formatVerdict(
-                        "Step " + override.step() + " needs an override:", override.reasons(), List.of()));
-        return Stream.concat(
-                TextFormats.formatVerdict(headline, plan.reasons(), plan.notes()), Stream.concat(steps, overrides));
     }
 }

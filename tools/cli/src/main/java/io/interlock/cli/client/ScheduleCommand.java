@@ -12,17 +12,14 @@ import io.interlock.core.rules.Reason;
 import io.interlock.core.schedule.Schedule;
 import io.interlock.core.schedule.ScheduleReport;
 import io.interlock.core.schedule.ScheduleStep;
-import io.interlock.protocol.codec.FileAccess;
-import io.interlock.protocol.codec.ScheduleFiles;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ScopeType;
 
 /** Checks and runs switching schedules. */
@@ -43,7 +40,7 @@ public final class ScheduleCommand extends ClientCommand {
     private int firstStep = 1;
 
     @Command(name = "check", description = "Check the steps cumulatively, and report the first unsafe one.")
-    int checkSchedule(@Parameters(paramLabel = "FILE") Path file) {
+    int checkSchedule(@Mixin ScheduleFile file) {
         Schedule schedule = readSchedule(file);
         return runWithSession(
                 session -> printReport(session.checkSchedule(schedule).join()));
@@ -53,7 +50,7 @@ public final class ScheduleCommand extends ClientCommand {
             name = "run",
             description = "Check the schedule, then dispatch each step after the previous one has completed.")
     int runSchedule(
-            @Parameters(paramLabel = "FILE") Path file,
+            @Mixin ScheduleFile file,
             @Option(
                             names = "--override-justification",
                             paramLabel = "TEXT",
@@ -145,12 +142,11 @@ public final class ScheduleCommand extends ClientCommand {
         return printResult(report, ignored -> Stream.concat(stepLines, Stream.of(conclusion)), report.safe());
     }
 
-    private Schedule readSchedule(Path file) {
-        List<ScheduleStep> steps = ScheduleFiles.parseSchedule(FileAccess.readBytes(file, ScheduleFiles.MAX_BYTES))
-                .steps();
+    private Schedule readSchedule(ScheduleFile file) {
+        List<ScheduleStep> steps = file.readSchedule().steps();
         if (firstStep < 1 || firstStep > steps.size()) {
             throw new InvalidInputException(
-                    "%s has %d steps, so it has no step %d".formatted(file, steps.size(), firstStep));
+                    "%s has %d steps, so it has no step %d".formatted(file.path, steps.size(), firstStep));
         }
         return new Schedule(steps.subList(firstStep - 1, steps.size()));
     }

@@ -153,7 +153,8 @@ final class MovementTracker {
                         isWithinLimits
                                 ? DEVICE_LIMIT.takeToken(history.rateLimitMs(), logTimeMs)
                                 : history.rateLimitMs(),
-                        (isWithinLimits || permit != null) ? 0 : history.omittedCount() + 1));
+                        (isWithinLimits || permit != null) ? 0 : history.omittedCount() + 1,
+                        null));
         supervision.pilot.countMovement(movement.station());
     }
 

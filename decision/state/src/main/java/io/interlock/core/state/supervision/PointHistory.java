@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeatedTripUntilMs the log time before which another trip counts as repeated
  * @param rateLimitMs the state of the switch's {@link RateLimit}
  * @param omittedCount the movements since the last archived one
+ * @param releasedBy the operator who has released the open switch since its last movement
  */
 public record PointHistory(
         String point,
@@ -20,8 +21,22 @@ public record PointHistory(
         @Nullable Movement lastMovement,
         long repeatedTripUntilMs,
         long rateLimitMs,
-        long omittedCount) {
+        long omittedCount,
+        @Nullable String releasedBy) {
+    PointHistory withReleasedBy(@Nullable String user) {
+        return new PointHistory(
+                point,
+                lastKnown,
+                lastKnownLogTimeMs,
+                lastMovement,
+                repeatedTripUntilMs,
+                rateLimitMs,
+                omittedCount,
+                user);
+    }
+
     PointHistory withLastKnown(@Nullable Reading value, @Nullable Long logTimeMs) {
-        return new PointHistory(point, value, logTimeMs, lastMovement, repeatedTripUntilMs, rateLimitMs, omittedCount);
+        return new PointHistory(
+                point, value, logTimeMs, lastMovement, repeatedTripUntilMs, rateLimitMs, omittedCount, releasedBy);
     }
 }

@@ -56,7 +56,10 @@ final class PointHistoryTable {
         List<PointHistory> histories = new ArrayList<>();
         for (@Nullable PointHistory[] page : pages) {
             for (PointHistory history : page) {
-                if (history != null && (history.lastKnown() != null || history.lastMovement() != null)) {
+                if (history != null
+                        && (history.lastKnown() != null
+                                || history.lastMovement() != null
+                                || history.releasedBy() != null)) {
                     histories.add(history);
                 }
             }
@@ -66,7 +69,9 @@ final class PointHistoryTable {
 
     PointHistory getHistory(int point) {
         PointHistory history = pages.get(point / PAGE_SIZE)[point % PAGE_SIZE];
-        return history != null ? history : new PointHistory(model.getPoints().getId(point), null, null, null, 0, 0, 0);
+        return history != null
+                ? history
+                : new PointHistory(model.getPoints().getId(point), null, null, null, 0, 0, 0, null);
     }
 
     void setHistory(int point, PointHistory history) {

@@ -1,27 +1,17 @@
 package io.interlock.server.http.routes;
 
 import static io.vertx.core.http.HttpMethod.GET;
-import static io.vertx.core.http.HttpMethod.POST;
 
 import io.interlock.console.diagram.StationDiagram;
 import io.interlock.console.diagram.StationLayout;
 import io.interlock.console.view.GridView;
 import io.interlock.console.view.ModelSearch;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.PlanRequest;
-import io.interlock.core.schedule.Planner;
-import io.interlock.core.schedule.Schedule;
-import io.interlock.core.schedule.ScheduleChecker;
-import io.interlock.core.schedule.ScheduleReport;
 import io.interlock.core.state.InterlockState;
-import io.interlock.protocol.codec.ScheduleFiles;
-import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.protocol.http.GridColoring;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
-import io.interlock.replica.QueryClass;
 import io.interlock.server.http.events.EventHub;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
@@ -69,13 +59,7 @@ final class GridRoutes {
                         .addQueryParameter("types", "A comma-separated list of event types.")
                         .addQueryParameter("station", "Adds \"station\" events for this station id.")
                         .addQueryParameter("after", "Resumes after this event id, as does the header Last-Event-ID.")
-                        .replyWithMedia(List.of(EventHub.MEDIA_TYPE), eventHub::openStream),
-                Route.define(POST, "/v1/schedules", "Check steps cumulatively on a copy of the live state")
-                        .acceptBody(Schedule.class, ScheduleFiles.MAX_BYTES, ApiHeaders.JSON, ApiHeaders.CSV)
-                        .replyWith(ScheduleReport.class, this::checkSchedule),
-                Route.define(POST, "/v1/plans", "Find a schedule that isolates and earths equipment, or restores it")
-                        .acceptJson(PlanRequest.class)
-                        .replyWith(Plan.class, this::createPlan));
+                        .replyWithMedia(List.of(EventHub.MEDIA_TYPE), eventHub::openStream));
     }
 
     private CompletableFuture<Content> readView(Exchange exchange, Function<GridView, ?> query) {
@@ -95,18 +79,5 @@ final class GridRoutes {
     private CompletableFuture<Content> searchModel(Exchange exchange) {
         String text = exchange.getParameter("text");
         return context.readState(exchange, state -> ModelSearch.findElements(state.getModel(), text));
-    }
-
-    private CompletableFuture<Content> checkSchedule(Exchange exchange) {
-        return context.readState(
-                exchange,
-                QueryClass.STUDY,
-                state -> ScheduleChecker.checkSchedule(
-                        state, ScheduleFiles.parseSchedule(exchange.body().getBytes())));
-    }
-
-    private CompletableFuture<Content> createPlan(Exchange exchange) {
-        PlanRequest request = exchange.bindBody(PlanRequest.class);
-        return context.readState(exchange, QueryClass.STUDY, state -> Planner.createPlan(state, request));
     }
 }

@@ -1,0 +1,158 @@
+package io.interlock.core.planning;
+
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.schedule.PlanNote;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.study.NodeGraph;
+import io.interlock.core.study.Study;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What limits a plan besides the rules: tags, silent stations, and why a switch is open. */
+public final class Restrictions {
+    /** Movements that lie further apart belong to different work. */
+    private static final long MAX_SEQUENCE_DURATION_MS = 3_600_000;
+
+    private final InterlockState state;
+    private final Study study;
+    private final NodeGraph graph;
+    private final GridModel model;
+    private final Int2ObjectMap<List<Tag>> tagsByDevice = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<List<Tag>> tagsBySection = new Int2ObjectOpenHashMap<>();
+
+    private final BitSet silentStations = new BitSet();
+
+    Restrictions(InterlockState state, Study study) {
+        this.state = state;
+        this.study = study;
+        graph = study.getGraph();
+        model = graph.getModel();
+        state.getTags().forEach(this::indexTag);
+        for (int station = 0; station < model.getStations().size(); station++) {
+            IntList points = model.getStationPoints(station);
+            silentStations.set(
+                    station, !points.isEmpty() && state.getStationLink(station).status() != StationLink.Status.FRESH);
+        }
+    }
+
+    public boolean isSilent(int station) {
+        return silentStations.get(station);
+    }
+
+    /** Returns whether {@code device} has a known position and no tag. */
+    public boolean isOperable(int device) {
+        return !graph.isUnknown(device) && !tagsByDevice.containsKey(device);
+    }
+
+    public List<Tag> getDeviceTags(int device) {
+        return tagsByDevice.getOrDefault(device, List.of());
+    }
+
+    /** Returns the holds and portable earths on the section of {@code node}. */
+    public List<Tag> getSectionTags(int node) {
+        return tagsBySection.getOrDefault(model.getNodeSection(node), List.of());
+    }
+
+    public PlanNote createTagNote(Tag tag) {
+        int target = state.findTagTarget(tag);
+        String kind = switch (tag.kind()) {
+            case DO_NOT_OPERATE -> "do-not-operate tag";
+            case HOLD -> "hold";
+            case PORTABLE_EARTH -> "portable earth";
+        };
+        return new PlanNote(
+                PlanNote.Kind.TAG,
+                "The %s %s of %s (%s) is on %s; each owner must remove it first."
+                        .formatted(
+                                kind,
+                                tag.id(),
+                                String.join(", ", tag.owners()),
+                                tag.note(),
+                                tag.kind() == TagKind.DO_NOT_OPERATE
+                                        ? model.describePoint(target)
+                                        : model.describeSection(model.getNodeSection(target))),
+                List.of(tag.id()));
+    }
+
+    /** Returns whether an operator must release the open {@code device} before a supply plan closes it. */
+    public boolean needsRelease(int device) {
+        OpenSwitch opening = findOpening(device);
+        return opening != null && opening.releasedBy() == null;
+    }
+
+    public boolean isReleased(int device) {
+        return findOpening(device) != null && !needsRelease(device);
+    }
+
+    /** Returns whether {@code device} opened without a command and has not been released, whatever the plan did since. */
+    public boolean isTripped(int device) {
+        OpenSwitch opening = state.findOpenSwitch(device);
+        return opening != null && opening.isUnreleasedTrip();
+    }
+
+    /** Returns a predicate for a sentence about the open {@code device}, such as "has tripped". */
+    public String describeOpening(int device) {
+        OpenSwitch opening = Objects.requireNonNull(state.findOpenSwitch(device));
+        return switch (opening.cause()) {
+            case TRIPPED -> "has tripped";
+            case SWITCHED_OFF ->
+                "was opened " + (opening.openedBy() == null ? "outside this service" : "by " + opening.openedBy());
+            case UNRECORDED -> "is open for no recorded reason";
+        };
+    }
+
+    /** Returns whether the open {@code breaker} is unreleased, and neither tripped nor opened by the present work. */
+    boolean isLongSwitchedOff(int breaker) {
+        Long openedAtMs = findMovementTimeMs(breaker);
+        return needsRelease(breaker)
+                && !isTripped(breaker)
+                && (openedAtMs == null || state.getLogTimeMs() - openedAtMs > MAX_SEQUENCE_DURATION_MS);
+    }
+
+    /** Returns whether a command opened {@code breaker} shortly before one of {@code isolators} moved, or neither is recorded. */
+    public boolean wasOpenedForIsolation(int breaker, IntList isolators) {
+        Long openedAtMs = findMovementTimeMs(breaker);
+        return !isTripped(breaker)
+                && isolators.intStream().anyMatch(isolator -> {
+                    Long movedAtMs = findMovementTimeMs(isolator);
+                    return openedAtMs == null
+                            ? movedAtMs == null && needsRelease(isolator)
+                            : movedAtMs != null
+                                    && movedAtMs >= openedAtMs
+                                    && movedAtMs - openedAtMs <= MAX_SEQUENCE_DURATION_MS;
+                });
+    }
+
+    private void indexTag(Tag tag) {
+        int target = state.findTagTarget(tag);
+        boolean isOnDevice = tag.kind() == TagKind.DO_NOT_OPERATE;
+        int key = isOnDevice ? target : model.getNodeSection(target);
+        (isOnDevice ? tagsByDevice : tagsBySection)
+                .computeIfAbsent(key, absent -> new ArrayList<>())
+                .add(tag);
+    }
+
+    /** A switch that the plan has moved is the plan's to move again. */
+    private @Nullable OpenSwitch findOpening(int device) {
+        return study.hasMoved(device) ? null : state.findOpenSwitch(device);
+    }
+
+    private @Nullable Long findMovementTimeMs(int device) {
+        if (study.hasMoved(device)) {
+            return state.getLogTimeMs();
+        }
+        Movement movement = state.findLastMovement(device);
+        return movement == null ? null : movement.logTimeMs();
+    }
+}

@@ -1,0 +1,33 @@
+package io.interlock.core.planning;
+
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.schedule.Plan;
+import io.interlock.core.schedule.Schedule;
+import io.interlock.core.schedule.ScheduleChecker;
+import io.interlock.core.state.InterlockState;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
+/** Finds the schedule that undoes another one. */
+public final class ScheduleReverser {
+    private ScheduleReverser() {}
+
+    /**
+     * Returns the steps that return each switch of {@code schedule} from its position in {@code state} to the one before
+     * the schedule, of which any prefix may have run. {@code state} is not changed.
+     */
+    public static Plan reverseSchedule(InterlockState state, Schedule schedule) {
+        PlanBuilder plan = new PlanBuilder(state);
+        PlanAssembler assembler = new PlanAssembler(state.getVersion(), plan);
+        ReversalPlanner reversal =
+                new ReversalPlanner(plan, ScheduleChecker.resolveSteps(plan.getStudy(), schedule.steps()));
+        reversal.reverseCommands();
+        // A tag stands for work in progress, so no other earth or isolation of the schedule is removed either.
+        return reversal.getObstacles().stream()
+                .filter(obstacle -> !plan.getUndone().isEmpty())
+                .filter(obstacle -> plan.getStepCount() == 0
+                        || obstacle.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.TAGGED))
+                .findFirst()
+                .map(obstacle -> assembler.assembleFailure(obstacle, plan.getUndone()))
+                .orElseGet(() -> assembler.assemblePlan(IntSet.of(), device -> true));
+    }
+}

@@ -1,0 +1,103 @@
+package io.interlock.core.planning.remedy;
+
+import io.interlock.core.api.Tag;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.planning.NoteList;
+import io.interlock.core.planning.PlanBuilder;
+import io.interlock.core.planning.Restrictions;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.schedule.PlanNote;
+import io.interlock.core.schedule.PlanNote.Kind;
+import io.interlock.core.study.NodeGraph;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/** The actions other than switching that a refusal needs. */
+final class RemedyAdvice {
+    private RemedyAdvice() {}
+
+    /** Returns advice on the {@code refusal} of {@code command}, and on the {@code obstacle} that its clearing steps met. */
+    static List<PlanNote> listAdvice(
+            PlanBuilder plan, Command command, List<Reason> refusal, PlanBuilder.Obstacle obstacle) {
+        List<Reason> reasons =
+                Stream.concat(refusal.stream(), obstacle.reasons().stream()).toList();
+        Set<PlanNote> advice = new LinkedHashSet<>();
+        if (!obstacle.message().isEmpty()
+                && refusal.stream().noneMatch(reason -> reason.message().equals(obstacle.message()))) {
+            advice.add(new PlanNote(
+                    Kind.OBSTACLE,
+                    "The standard switching does not clear the refusal. " + obstacle.message(),
+                    List.of()));
+        }
+        if (refusal.stream().allMatch(Reason::allowsOverride)) {
+            advice.add(new PlanNote(
+                    Kind.ALTERNATIVE,
+                    "No switching was found that avoids this. Two users can override it.",
+                    List.of()));
+        }
+        findTags(plan, command, reasons)
+                .map(plan.getRestrictions()::createTagNote)
+                .forEach(advice::add);
+        for (Reason reason : reasons) {
+            Reason.Conflict conflict = reason.conflict();
+            if (conflict != null) {
+                advice.add(new PlanNote(
+                        Kind.PERMIT,
+                        "Permit %s of %s must end first: by completion, by cancellation while it is issued, or by release if it is in doubt."
+                                .formatted(conflict.permitId(), conflict.holder()),
+                        List.of(conflict.permitId())));
+            }
+        }
+        advice.addAll(adviseOnUnknownPoints(plan, reasons));
+        return List.copyOf(advice);
+    }
+
+    /** Returns the tags of the device, and those of the dead zone behind it if {@code reasons} cite a tag. */
+    private static Stream<Tag> findTags(PlanBuilder plan, Command command, List<Reason> reasons) {
+        Restrictions restrictions = plan.getRestrictions();
+        NodeGraph graph = plan.getGraph();
+        boolean citesTag = reasons.stream()
+                .anyMatch(reason -> reason.code() == ReasonCode.TAGGED
+                        || reason.path().stream()
+                                .anyMatch(element -> element.type() == Reason.ElementType.PORTABLE_EARTH));
+        IntPredicate isDead = node -> !plan.getStudy().isEnergized(node);
+        IntSet zone = graph.collectRegion(
+                graph.getTerminals(command.device()).filter(node -> citesTag && isDead.test(node)),
+                device -> (graph.isBreaker(device) || graph.isClosed(device))
+                        && graph.getTerminals(device).allMatch(isDead));
+        return Stream.concat(
+                restrictions.getDeviceTags(command.device()).stream(),
+                zone.intStream().mapToObj(restrictions::getSectionTags).flatMap(List::stream));
+    }
+
+    private static List<PlanNote> adviseOnUnknownPoints(PlanBuilder plan, List<Reason> reasons) {
+        GridModel model = plan.getModel();
+        IntList points = IntArrayList.toList(reasons.stream()
+                .flatMap(reason -> reason.unknownDevices().stream())
+                .mapToInt(unknown -> model.getPoints().requireIndex(unknown.device()))
+                .distinct());
+        IntPredicate isSilent = point -> plan.getRestrictions().isSilent(model.getPointStation(point));
+        return new NoteList(model)
+                .addPoints(
+                        Kind.UNKNOWN_READING,
+                        "The station's link must return, or a crew must switch on site and record any earth that it has applied, for",
+                        points.intStream().filter(isSilent))
+                .addPoints(
+                        Kind.UNKNOWN_READING,
+                        "Unless it is still moving, have the position indication repaired on",
+                        points.intStream().filter(isSilent.negate()).filter(model::isSwitch))
+                .addPoints(
+                        Kind.UNKNOWN_READING,
+                        "If it has failed, two users can take out of service",
+                        points.intStream().filter(isSilent.negate()).filter(point -> !model.isSwitch(point)))
+                .getNotes();
+    }
+}

@@ -1,0 +1,2 @@
+/** The steps that clear a refusal. */
+package io.interlock.core.planning.remedy;

@@ -1,0 +1,242 @@
+package io.interlock.core.planning.supply;
+
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.planning.PlanBuilder;
+import io.interlock.core.planning.PlanMinimizer;
+import io.interlock.core.planning.Sequences;
+import io.interlock.core.study.NodeGraph;
+import io.interlock.core.study.RouteSearch;
+import io.interlock.core.study.RouteSearch.Hop;
+import io.interlock.core.study.Study;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Finds routes from the energized network through usable dead nodes, and energizes them outward. */
+final class Energizer {
+    private static final long BREAKER_COST = 10;
+    private static final long DISCONNECTOR_COST = 30;
+    /** A closed edge next to a blocked node needs extra switching, to open the disconnector between them. */
+    private static final long BLOCKED_NEIGHBOR_COST = 40;
+
+    private static final long NORMALLY_OPEN_COST = 1_000;
+
+    private final PlanBuilder plan;
+    private final NodeGraph graph;
+    private final Study study;
+    private final Blockers blockers;
+    private final BitSet routeNodes = new BitSet();
+    private final BitSet uncertainNodes = new BitSet();
+    private final Sectionalizer sectionalizer;
+    private final UnknownSwitchRelief relief;
+    /** The nodes of sources that supply no load, now or in the normal state: plants that are off. */
+    private final BitSet idleSourceNodes;
+
+    Energizer(PlanBuilder plan, Blockers blockers) {
+        this.plan = plan;
+        this.blockers = blockers;
+        graph = plan.getGraph();
+        study = plan.getStudy();
+        sectionalizer = new Sectionalizer(plan, blockers, routeNodes::get);
+        relief = new UnknownSwitchRelief(plan, blockers, routeNodes::get);
+        idleSourceNodes = study.copyEnergizedNodes();
+        idleSourceNodes.andNot(graph.markRegion(
+                graph.getNodes()
+                        .filter(node -> !plan.getModel().getNodeLoads(node).isEmpty()),
+                device -> graph.isNormallyClosed(device) || graph.isClosed(device)));
+    }
+
+    /** Returns the cost of leading a route through {@code device} if nothing blocks it. */
+    long getClosingCost(int device) {
+        if (device == IdIndex.ABSENT || graph.isClosed(device)) {
+            return 0;
+        }
+        if (graph.isNormallyClosed(device)) {
+            return graph.isLoadBreaking(device) ? BREAKER_COST : DISCONNECTOR_COST;
+        }
+        // Any other normally open disconnector isolates equipment that is out of service.
+        return graph.isLoadBreaking(device) || isSecondSelector(device) ? NORMALLY_OPEN_COST : RouteSearch.IMPASSABLE;
+    }
+
+    /** Searches all usable routes through the switches that are closed or {@code mayClose}. */
+    RouteSearch searchUsableRoutes(IntPredicate mayClose) {
+        return searchRoutes((device, fromNode, toNode) -> {
+            boolean isUsable = !blockers.isBlocked(toNode)
+                    && (device == IdIndex.ABSENT
+                            || (blockers.isUsableSwitch(device) && (graph.isClosed(device) || mayClose.test(device))));
+            long cost = isUsable ? getClosingCost(device) : RouteSearch.IMPASSABLE;
+            return cost != RouteSearch.IMPASSABLE && hasBlockedNeighbor(toNode) ? cost + BLOCKED_NEIGHBOR_COST : cost;
+        });
+    }
+
+    /** Searches all routes from the energized network through dead nodes. */
+    RouteSearch searchRoutes(RouteSearch.EdgeCost costs) {
+        GridModel model = plan.getModel();
+        IntStream frontier = IntStream.range(0, model.getSwitchCount())
+                .filter(device -> !graph.isEarthingSwitch(device)
+                        && study.isEnergized(model.getNode1(device)) != study.isEnergized(model.getNode2(device)))
+                .flatMap(graph::getTerminals)
+                .filter(node -> study.isEnergized(node) && !idleSourceNodes.get(node));
+        return new RouteSearch(
+                model,
+                frontier,
+                (device, fromNode, toNode) ->
+                        study.isEnergized(toNode) ? RouteSearch.IMPASSABLE : costs.getCost(device, fromNode, toNode),
+                node -> false);
+    }
+
+    /** Keeps later sectionalizing from cutting {@code route}. */
+    void reserveRoute(List<Hop> route) {
+        route.forEach(hop -> routeNodes.set(hop.toNode()));
+    }
+
+    /** Energizes the last node of {@code route}. A failure adds no step, and may add a blocker. */
+    boolean energizeRoute(List<Hop> route) {
+        int firstDeadIndex = route.size();
+        while (firstDeadIndex > 0
+                && !study.isEnergized(route.get(firstDeadIndex - 1).toNode())) {
+            firstDeadIndex--;
+        }
+        List<Hop> hops = route.subList(firstDeadIndex, route.size()).stream()
+                .filter(Hop::isSwitch)
+                .toList();
+        return hops.stream().allMatch(hop -> blockers.isUsableSwitch(hop.device()) && !blockers.isBlocked(hop.toNode()))
+                && plan.trySequence(() -> IntStream.range(0, hops.size())
+                        .allMatch(index -> energizeHop(hops.get(index), hops.subList(index + 1, hops.size()))));
+    }
+
+    private boolean energizeHop(Hop hop, List<Hop> laterHops) {
+        if (study.isEnergized(hop.toNode())) {
+            return true;
+        }
+        // The disconnectors up to the next breaker close while they are dead.
+        boolean isPrepared = sectionalizer.separateArea(hop.toNode())
+                && laterHops.stream()
+                        .takeWhile(later -> graph.isDisconnector(later.device()))
+                        .allMatch(later -> graph.isClosed(later.device())
+                                || (sectionalizer.separateArea(later.toNode()) && closeSwitch(later)))
+                && relieveUnknownSwitches(hop.toNode());
+        return isPrepared && closeSwitch(hop) && study.isEnergized(hop.toNode());
+    }
+
+    /** Each bypass extends the area of {@code node}, which must then be separated again. */
+    private boolean relieveUnknownSwitches(int node) {
+        IntSet relieved = new IntOpenHashSet();
+        int[] devices;
+        do {
+            devices = sectionalizer
+                    .collectArea(node)
+                    .intStream()
+                    .filter(other -> !uncertainNodes.get(other))
+                    .flatMap(graph::getSwitches)
+                    .filter(graph::isUnknown)
+                    .filter(relieved::add)
+                    .toArray();
+            int stepCount = plan.getStepCount();
+            IntStream.of(devices).forEach(relief::relieveSwitch);
+            if (plan.getStepsFrom(stepCount).stream()
+                    .anyMatch(step -> step.command().isClose())) {
+                markUncertainNodes(IntStream.of(node));
+            }
+        } while (devices.length > 0 && sectionalizer.separateArea(node));
+        return devices.length == 0;
+    }
+
+    /** Voltage may pass an unknown switch, so later steps must hold whatever the sensors behind it will read. */
+    private void markUncertainNodes(IntStream connectedNodes) {
+        IntSet area = graph.collectRegion(
+                connectedNodes,
+                device ->
+                        graph.mayConduct(device) && !graph.getTerminals(device).allMatch(study::isEnergized));
+        if (area.intStream().anyMatch(study::isEnergized)) {
+            area.intStream().filter(node -> !study.isEnergized(node)).forEach(node -> {
+                uncertainNodes.set(node);
+                study.invalidateSensors(node);
+            });
+        }
+    }
+
+    private boolean closeSwitch(Hop hop) {
+        int firstStep = plan.getStepCount();
+        if (!plan.moveDevice(hop.device(), Action.CLOSE)) {
+            PlanBuilder.Obstacle refusal = plan.getObstacle();
+            if (!plan.tryWithOverrides(Set.of(ReasonCode.DISCONNECTOR_CHARGING), () -> closeSeparately(hop, refusal))) {
+                recordRefusal(hop, refusal);
+                return false;
+            }
+        }
+        markUncertainNodes(IntStream.concat(
+                IntStream.of(hop.toNode()),
+                plan.getStepsFrom(firstStep).stream()
+                        .flatMapToInt(step -> step.changedNodes().intStream())));
+        return true;
+    }
+
+    /** Opens the next breakers first, so that the close energizes one protection zone only, and any isolator that it needs. */
+    private boolean closeSeparately(Hop hop, PlanBuilder.Obstacle refusal) {
+        int device = hop.device();
+        BooleanSupplier sequence = () -> {
+            if (refusal.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.EARTH_NOT_ISOLATED)) {
+                sectionalizer.isolateArea(hop.toNode());
+            }
+            IntStream breakers = Sequences.findOperableBreakers(plan, IntStream.of(hop.toNode()), device)
+                    .filter(this::isDead);
+            IntStream otherSelectors = graph.getSwitches(hop.toNode())
+                    .filter(other -> graph.isDisconnector(device)
+                            && !graph.isJunction(hop.toNode())
+                            && graph.isClosedDisconnector(other));
+            Sequences.moveInAnyOrder(plan, IntStream.concat(breakers, otherSelectors), Action.OPEN);
+            return plan.moveDevice(device, Action.CLOSE);
+        };
+        return PlanMinimizer.tryMinimized(plan, sequence, other -> other == device);
+    }
+
+    private void recordRefusal(Hop hop, PlanBuilder.Obstacle refusal) {
+        IntSet area = sectionalizer.collectArea(hop.toNode());
+        boolean maySupplyLoads = area.intStream()
+                .filter(uncertainNodes::get)
+                .flatMap(graph::getCustomerLoads)
+                .findAny()
+                .isPresent();
+        if (!maySupplyLoads) {
+            // The next round first avoids the unknown switches of the area, and only then the refused one.
+            IntStream suspects =
+                    area.intStream().filter(node -> graph.getSwitches(node).anyMatch(graph::isUnknown));
+            if (!(uncertainNodes.get(hop.toNode()) && blockers.blockNodes(suspects, refusal.message()))) {
+                blockers.refuseSwitch(hop.device(), refusal.message());
+            }
+            return;
+        }
+        graph.getBoundary(graph.collectRegion(IntStream.of(hop.toNode()), graph::isClosed))
+                .forEach(
+                        device -> blockers.refuseSwitch(
+                                device,
+                                "This plan may energize the area through a switch with an unknown position. Plan again after its orders have run."));
+    }
+
+    private boolean isDead(int device) {
+        return graph.getTerminals(device).noneMatch(node -> study.isEnergized(node) || uncertainNodes.get(node));
+    }
+
+    private boolean isSecondSelector(int device) {
+        return graph.getTerminals(device)
+                .anyMatch(node -> !graph.isJunction(node)
+                        && graph.getSwitches(node).anyMatch(graph::isLoadBreaking)
+                        && graph.getSwitches(node)
+                                .anyMatch(other -> graph.isDisconnector(other) && graph.isNormallyClosed(other)));
+    }
+
+    private boolean hasBlockedNeighbor(int node) {
+        return graph.getSwitches(node)
+                .anyMatch(device ->
+                        graph.isClosedDisconnector(device) && blockers.isBlocked(graph.getOtherTerminal(device, node)));
+    }
+}

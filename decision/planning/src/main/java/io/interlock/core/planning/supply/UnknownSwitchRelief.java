@@ -1,0 +1,72 @@
+package io.interlock.core.planning.supply;
+
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.planning.PlanBuilder;
+import io.interlock.core.study.NodeGraph;
+import io.interlock.core.study.RouteSearch;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps load off the switches with an unknown position in a dead area before it is energized. Each gets a bypass, such as
+ * the coupler, or else the breaker of its bay opens.
+ */
+final class UnknownSwitchRelief {
+    private final PlanBuilder plan;
+    private final NodeGraph graph;
+    private final Blockers blockers;
+    private final IntPredicate isNeeded;
+
+    /** No breaker opens at a node that {@code isNeeded}. */
+    UnknownSwitchRelief(PlanBuilder plan, Blockers blockers, IntPredicate isNeeded) {
+        this.plan = plan;
+        this.blockers = blockers;
+        this.isNeeded = isNeeded;
+        graph = plan.getGraph();
+    }
+
+    void relieveSwitch(int device) {
+        if (!plan.trySequence(() -> closeBypass(device)) && graph.isDisconnector(device)) {
+            graph.getTerminals(device)
+                    .filter(blockers::isUsableDeadNode)
+                    .forEach(terminal -> openSeriesSwitches(device, terminal));
+        }
+    }
+
+    /** Opens the nearest operable switches behind {@code terminal}: the breakers among them, if there are any. */
+    private void openSeriesSwitches(int device, int terminal) {
+        IntSet bay = graph.collectSwitchgear(
+                terminal, other -> other != device && graph.mayConduct(other) && !blockers.canOpen(other));
+        if (bay.intStream()
+                .noneMatch(node -> isNeeded.test(node) || graph.isJunction(node) || graph.isCircuitTerminal(node))) {
+            boolean hasBreaker = graph.getBoundary(bay).anyMatch(graph::isLoadBreaking);
+            plan.moveDevices(
+                    graph.getBoundary(bay)
+                            .filter(blockers::canOpen)
+                            .filter(other -> graph.isLoadBreaking(other) == hasBreaker),
+                    Action.OPEN);
+        }
+    }
+
+    private boolean closeBypass(int device) {
+        GridModel model = plan.getModel();
+        RouteSearch.EdgeCost costs = (other, fromNode, toNode) -> {
+            if (other == IdIndex.ABSENT || !blockers.isUsableDeadNode(fromNode) || !blockers.isUsableDeadNode(toNode)) {
+                return RouteSearch.IMPASSABLE;
+            }
+            if (graph.isClosed(other)) {
+                return 0;
+            }
+            return graph.isLoadBreaking(other) && graph.isNormallyClosed(other) && blockers.isUsableSwitch(other)
+                    ? 1
+                    : RouteSearch.IMPASSABLE;
+        };
+        int target = model.getNode2(device);
+        RouteSearch search =
+                new RouteSearch(model, IntStream.of(model.getNode1(device)), costs, node -> node == target);
+        return search.isReached(target) && plan.moveDevices(search.getSwitchesToTarget(), Action.CLOSE);
+    }
+}

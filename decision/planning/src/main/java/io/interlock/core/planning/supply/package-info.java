@@ -1,0 +1,2 @@
+/** Plans that restore supply after a blackout. */
+package io.interlock.core.planning.supply;

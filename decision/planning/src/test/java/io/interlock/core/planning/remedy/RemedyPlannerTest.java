@@ -1,0 +1,171 @@
+package io.interlock.core.planning.remedy;
+
+import static io.interlock.core.model.Action.CLOSE;
+import static io.interlock.core.model.Action.OPEN;
+import static io.interlock.core.planning.testing.OutageTrial.listIds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.planning.testing.SimulatedGrid;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.schedule.PlanNote;
+import io.interlock.core.schedule.Remedy;
+import io.interlock.core.schedule.RemedyRequest;
+import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.core.telemetry.PointValue;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** L1 is a tapped line between S1, S2 and S3, which have double busbars. L2 is earthed. */
+class RemedyPlannerTest {
+    private SimulatedGrid grid = SimulatedGrid.generateGrid(10, 1);
+
+    @Test
+    void hasNoStepsForAPermittedCommand() {
+        assertThat(findRemedy(OPEN, "S1.132.L1.Q0"))
+                .isEqualTo(new Remedy(grid.getState().getVersion(), List.of(), null, false, List.of()));
+    }
+
+    @Test
+    void opensTheBreakerBeforeADisconnector() {
+        assertThat(clearRefusal(OPEN, "S1.132.L1.Q9")).containsExactly("S1.132.L1.Q0", "S1.132.L1.Q9");
+    }
+
+    @Test
+    void closesTheCouplerBeforeASecondSelector() {
+        grid.switchOff("S1.132.BC.Q0");
+        assertThat(clearRefusal(CLOSE, "S1.132.L1.Q2")).containsExactly("S1.132.BC.Q0", "S1.132.L1.Q2");
+    }
+
+    @Test
+    void removesEarthsAndSaysSo() {
+        grid.executeSteps(List.of(new ScheduleStep("S1.132.L2.Q9", CLOSE, false, null)), List.of());
+        assertThat(listIds(findRemedy(CLOSE, "S1.132.L2.Q1").plan().sideEffects(), PlanNote.Kind.EARTH_REMOVED))
+                .hasSize(2);
+        assertThat(clearRefusal(CLOSE, "S1.132.L2.Q1")).containsExactly("S1.132.L2.Q8", "S2.132.L2.Q8", "S1.132.L2.Q1");
+    }
+
+    @Test
+    void isolatesBeyondABrokenContactBeforeEarthing() {
+        grid.getInterlock().changePoint("S2.132.L1.Q9", PointValue.BAD_QUALITY);
+        assertThat(clearRefusal(CLOSE, "S1.132.L1.Q8")).hasSize(7).contains("S2.132.L1.Q1");
+    }
+
+    @Test
+    void isolatesADisconnectorWhoseOwnContactIsBroken() {
+        grid.getInterlock().changePoint("S2.132.L1.Q9", PointValue.BAD_QUALITY);
+        Remedy remedy = findRemedy(OPEN, "S2.132.L1.Q9");
+        grid.executePlan(remedy.plan());
+        assertThat(remedy.clearsRefusal()).isFalse();
+        assertThat(listIds(remedy.advice(), PlanNote.Kind.UNKNOWN_READING)).containsExactly("S2.132.L1.Q9");
+        assertThat(grid.addTag(TagKind.PORTABLE_EARTH, "S2.132.L1.n2")).isNotNull();
+    }
+
+    @Test
+    void isolatesBeyondASilentSwitchingStation() {
+        grid = createChain(false);
+        assertThat(clearRefusal(CLOSE, "A8")).containsExactly("A0", "C0", "A9", "C9", "A8");
+    }
+
+    @Test
+    void explainsWhyASilentStationWithALoadCannotBeIsolated() {
+        grid = createChain(true);
+        Remedy remedy = findRemedy(CLOSE, "A8");
+        assertThat(remedy.plan()).isNull();
+        assertThat(remedy.advice())
+                .extracting(PlanNote::message)
+                .anyMatch(message -> message.contains("load DB"))
+                .anyMatch(message -> message.contains("on site"));
+    }
+
+    @Test
+    void deenergizesASilentStationFromItsNeighbors() {
+        grid = createChain(true);
+        grid.executePlan(findRemedy(OPEN, "B9").plan());
+        assertThat(grid.isLive("b1")).isFalse();
+    }
+
+    /** G - g -[G0]- bus with load D -[F1]- -[F0]- near ==== L ==== far, in the silent station B with an earthing switch */
+    @Test
+    void separatesASilentStationBeforeEnergizing() {
+        grid = new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addBreaker("G0", "g", "bus", Position.OPEN)
+                .addLoad("D", "bus")
+                .addDisconnector("F1", "bus", "bay", Position.CLOSED)
+                .addBreaker("F0", "bay", "near", Position.CLOSED)
+                .selectStation("B")
+                .addEarthingSwitch("B8", "far", Position.OPEN)
+                .addLine("L", "near", "far")
+                .buildDefinition());
+        grid.silenceStations(List.of("B"));
+        assertThat(clearRefusal(CLOSE, "G0")).containsExactly("F0", "G0");
+    }
+
+    @Test
+    void namesTheTagsAndPermitsThatNoSwitchingClears() {
+        Tag tag = grid.addTag(TagKind.DO_NOT_OPERATE, "S1.132.L1.Q0");
+        Decision permit = grid.getInterlock().requestPermit("bob", "S2.132.L1.Q0", OPEN);
+        assertThat(findRemedy(OPEN, "S1.132.L1.Q0").plan()).isNull();
+        assertThat(listIds(findRemedy(OPEN, "S1.132.L1.Q0").advice(), PlanNote.Kind.TAG))
+                .containsExactly(tag.id());
+        assertThat(listIds(findRemedy(OPEN, "S2.132.L1.Q0").advice(), PlanNote.Kind.PERMIT))
+                .containsExactly(permit.permitId());
+    }
+
+    @Test
+    void clearsEveryLockedRefusalOfAHealthyGrid() {
+        for (ModelDefinition.Switch device : grid.getDefinition().switches()) {
+            Remedy remedy = findRemedy(device.normalPosition() == Position.OPEN ? CLOSE : OPEN, device.id());
+            assertThat(remedy.clearsRefusal() || remedy.reasons().stream().allMatch(Reason::allowsOverride))
+                    .as("%s", remedy)
+                    .isTrue();
+            if (remedy.clearsRefusal()) {
+                grid.executePlan(remedy.plan());
+                assertThat(grid.listAbnormalSwitches()).contains(device.id());
+                grid.executeSteps(
+                        remedy.plan().reversal().steps(),
+                        remedy.plan().reversal().overrides());
+                assertThat(grid.listAbnormalSwitches()).as(device.id()).isEmpty();
+            }
+        }
+    }
+
+    /** G -[A0]- -[A9]- with the earthing switch A8 ==== b1 -[B9]- b2, in the silent station B ==== -[C9]- -[C0]- H */
+    private static SimulatedGrid createChain(boolean hasLoadInB) {
+        TestNetworkBuilder network = new TestNetworkBuilder()
+                .addSource("G", "g", "north")
+                .addBreaker("A0", "g", "a1", Position.CLOSED)
+                .addDisconnector("A9", "a1", "a2", Position.CLOSED)
+                .addEarthingSwitch("A8", "a2", Position.OPEN)
+                .selectStation("C")
+                .addSource("H", "h", "north")
+                .addBreaker("C0", "h", "c1", Position.CLOSED)
+                .addDisconnector("C9", "c1", "c2", Position.CLOSED)
+                .selectStation("B")
+                .addDisconnector("B9", "b1", "b2", Position.CLOSED)
+                .addLine("AB", "a2", "b1")
+                .addLine("BC", "b2", "c2");
+        SimulatedGrid chain = new SimulatedGrid((hasLoadInB ? network.addLoad("DB", "b2") : network).buildDefinition());
+        chain.silenceStations(List.of("B"));
+        return chain;
+    }
+
+    private Remedy findRemedy(Action action, String device) {
+        return RemedyPlanner.findRemedy(grid.getState(), new RemedyRequest(device, action, false));
+    }
+
+    /** Runs the remedy of a refused command, and returns the devices of its steps. */
+    private List<String> clearRefusal(Action action, String device) {
+        Remedy remedy = findRemedy(action, device);
+        assertThat(remedy.clearsRefusal()).as("%s", remedy).isTrue();
+        grid.executePlan(remedy.plan());
+        return remedy.plan().steps().stream().map(ScheduleStep::device).toList();
+    }
+}

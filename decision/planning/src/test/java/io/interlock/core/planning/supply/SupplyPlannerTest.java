@@ -1,0 +1,189 @@
+package io.interlock.core.planning.supply;
+
+import static io.interlock.core.model.Position.CLOSED;
+import static io.interlock.core.model.Position.OPEN;
+import static io.interlock.core.planning.testing.OutageTrial.listIds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.planning.testing.OrderRunner;
+import io.interlock.core.planning.testing.RestorationTrial;
+import io.interlock.core.planning.testing.SimulatedGrid;
+import io.interlock.core.schedule.PlanNote;
+import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.core.schedule.SupplyPlan;
+import io.interlock.core.schedule.SupplyPlan.Cause;
+import io.interlock.core.schedule.SupplyPlan.PlannedOrder;
+import io.interlock.core.schedule.SupplyPlan.Purpose;
+import io.interlock.core.schedule.SupplyPlan.UnsuppliedLoads;
+import io.interlock.core.schedule.SupplyRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Four stations, each with a load on its busbar. S has an earthing switch.
+ *
+ * <pre>
+ * GA - a -[A0]- ==== AB ==== -[B0]- b -[B1]- ==== BC ==== -[C0, synchro-check]- c - GC
+ *                                   b -[B2]- ==== BS ==== s
+ * </pre>
+ */
+class SupplyPlannerTest {
+    private final SimulatedGrid grid = createGrid(CLOSED);
+
+    @Test
+    void usesTrippedEquipmentOnlyAfterItsRelease() {
+        grid.tripBreakers("A0", "B0", "C0");
+        SupplyPlan plan = planGrid();
+        assertThat(plan.orders()).isEmpty();
+        assertThat(plan.notes().getFirst()).contains("topology only", "loading");
+        assertThat(plan.unsupplied()).extracting(UnsuppliedLoads::cause).containsOnly(Cause.TRIPPED);
+        assertThat(plan.releaseCandidates()).containsExactly("C0");
+
+        grid.releaseSwitches(List.of("A0", "B0"));
+        assertThat(executePlan(planGrid())).containsExactly("A0", "B1", "B0");
+        assertThat(grid.listLiveLoads()).hasSize(4);
+        assertThat(grid.isLive("bc1"))
+                .as("the line whose breaker C0 is not released")
+                .isFalse();
+
+        grid.tripBreakers("A0");
+        assertThat(planGrid().orders()).as("after a second trip").isEmpty();
+    }
+
+    @Test
+    void leavesOffWhatAnOperatorSwitchedOff() {
+        grid.switchOff("B2");
+        assertThat(planGrid().unsupplied()).singleElement().satisfies(group -> {
+            assertThat(group.cause()).isEqualTo(Cause.SWITCHED_OFF);
+            assertThat(group.message()).contains("B2", "opened by alice");
+        });
+        grid.releaseSwitches(List.of("B2"));
+        assertThat(executePlan(planGrid())).containsExactly("B2");
+    }
+
+    @Test
+    void separatesASilentStationThenEnergizesAndSynchronizes() {
+        tripAndRelease("A0", "C0");
+        grid.silenceStations(List.of("S"));
+        SupplyPlan plan = planGrid();
+        assertThat(plan.orders())
+                .extracting(
+                        PlannedOrder::purpose,
+                        PlannedOrder::station,
+                        PlannedOrder::waitsFor,
+                        PlannedOrder::restoredLoads)
+                .containsExactly(
+                        tuple(Purpose.SECTIONALIZE, "B", List.of(), List.of()),
+                        tuple(Purpose.ENERGIZE, "A", List.of(1), List.of("DB")),
+                        tuple(Purpose.SYNCHRONIZE, "C", List.of(2), List.of()));
+        assertThat(plan.unsupplied())
+                .extracting(UnsuppliedLoads::cause, UnsuppliedLoads::element, UnsuppliedLoads::loads)
+                .containsExactly(tuple(Cause.UNKNOWN_READING, "S", List.of("DS")));
+        assertThat(executePlan(plan)).containsExactly("B2", "A0", "C0");
+        assertThat(planGrid().orders()).isEmpty();
+    }
+
+    @Test
+    void respectsAndNamesTags() {
+        tripAndRelease("A0", "C0");
+        Tag hold = grid.addTag(TagKind.HOLD, "s");
+        grid.addTag(TagKind.DO_NOT_OPERATE, "A0");
+        SupplyPlan plan = planGrid();
+        assertThat(executePlan(plan)).containsExactly("B2", "C0");
+        assertThat(plan.unsupplied()).extracting(UnsuppliedLoads::element).containsExactly(hold.id());
+        assertThat(plan.unsupplied().getFirst().message()).contains("carol", "crew on site", "line BS");
+        assertThat(listIds(plan.undone(), PlanNote.Kind.ISLANDS_REMAIN)).containsExactly("a");
+    }
+
+    @Test
+    void closesANormallyOpenTieOnlyAsTheLastResort() {
+        SimulatedGrid withTie = createGrid(OPEN);
+        withTie.tripBreakers("A0", "B0");
+        SupplyPlan plan = SupplyPlanner.createPlan(withTie.getState(), new SupplyRequest(null, null));
+        assertThat(listIds(plan.sideEffects(), PlanNote.Kind.NORMALLY_OPEN_CLOSED))
+                .containsExactly("C0");
+        withTie.releaseSwitches(List.of("A0", "B0"));
+        assertThat(listDevices(SupplyPlanner.createPlan(withTie.getState(), new SupplyRequest(null, null))))
+                .containsExactly("A0", "B0");
+    }
+
+    @Test
+    void limitsAPlanToALoadOrAStation() {
+        tripAndRelease("B0", "B1", "B2", "C0");
+        SupplyPlan forLoad = SupplyPlanner.createPlan(grid.getState(), new SupplyRequest("DB", null));
+        SupplyPlan forStation = SupplyPlanner.createPlan(grid.getState(), new SupplyRequest(null, "S"));
+        assertThat(listDevices(forLoad)).containsExactly("B0");
+        assertThat(listDevices(forStation)).containsExactly("B0", "B2");
+        assertThat(listIds(forStation.sideEffects(), PlanNote.Kind.LOAD_RESTORED))
+                .containsExactly("DB");
+        assertThatThrownBy(() -> SupplyPlanner.createPlan(grid.getState(), new SupplyRequest("B", null)))
+                .hasMessage("There is no load 'B'");
+        assertThatThrownBy(() -> SupplyPlanner.createPlan(grid.getState(), new SupplyRequest("DB", "B")))
+                .hasMessageContaining("both a load and a station");
+    }
+
+    @Test
+    void restoresWhatAnIndependentSearchFindsAfterAStorm() {
+        int restorableCount = 0;
+        int missedCount = 0;
+        for (int seed = 1; seed <= 6; seed++) {
+            RestorationTrial trial = new RestorationTrial(GridGenerator.generate(80, seed), seed);
+            RestorationTrial.Result result = trial.executePlans(trial.createPlan());
+            restorableCount += result.restorableCount();
+            missedCount += result.missedCount();
+        }
+        assertThat(restorableCount).isGreaterThan(500);
+        assertThat(missedCount).isLessThanOrEqualTo(restorableCount / 100);
+    }
+
+    private static SimulatedGrid createGrid(Position normalPositionOfC0) {
+        return new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("GA", "a")
+                .addLoad("DA", "a")
+                .addBreaker("A0", "a", "ab1", CLOSED)
+                .selectStation("B")
+                .addLoad("DB", "b")
+                .addBreaker("B0", "b", "ab2", CLOSED)
+                .addBreaker("B1", "b", "bc1", CLOSED)
+                .addBreaker("B2", "b", "bs1", CLOSED)
+                .selectStation("C")
+                .addSource("GC", "c")
+                .addLoad("DC", "c")
+                .addSynchroCheckBreaker("C0", "c", "bc2", normalPositionOfC0)
+                .selectStation("S")
+                .addLoad("DS", "s")
+                .addEarthingSwitch("S8", "s", OPEN)
+                .addLine("AB", "ab1", "ab2")
+                .addLine("BC", "bc1", "bc2")
+                .addLine("BS", "bs1", "s")
+                .buildDefinition());
+    }
+
+    private void tripAndRelease(String... breakers) {
+        grid.tripBreakers(breakers);
+        grid.releaseSwitches(List.of(breakers));
+    }
+
+    private SupplyPlan planGrid() {
+        return SupplyPlanner.createPlan(grid.getState(), new SupplyRequest(null, null));
+    }
+
+    private List<String> executePlan(SupplyPlan plan) {
+        OrderRunner.runOrders(grid, plan, 1);
+        return listDevices(plan);
+    }
+
+    private static List<String> listDevices(SupplyPlan plan) {
+        return plan.orders().stream()
+                .flatMap(order -> order.steps().stream())
+                .map(ScheduleStep::device)
+                .toList();
+    }
+}

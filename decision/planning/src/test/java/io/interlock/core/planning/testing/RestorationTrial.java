@@ -1,0 +1,91 @@
+package io.interlock.core.planning.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.TagKind;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.planning.supply.SupplyPlanner;
+import io.interlock.core.schedule.SupplyPlan;
+import io.interlock.core.schedule.SupplyRequest;
+import io.interlock.core.telemetry.PointValue;
+import io.interlock.storm.Storm;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A grid after the restoration scenario's storm, with all trips released. */
+public final class RestorationTrial {
+    private static final int SILENT_PERCENT = 20;
+    // The scenario has 500 holds and 1,000 tags on 38,000 switches.
+    private static final int SWITCHES_PER_HOLD = 76;
+    private static final int SWITCHES_PER_TAG = 38;
+
+    private final SimulatedGrid grid;
+    private final long seed;
+
+    /** A load is missed if it is restorable but stays dead. {@code explanations} are the second plan's for those loads. */
+    public record Result(
+            int restorableCount,
+            int missedByFirstPlanCount,
+            int missedCount,
+            List<SupplyPlan.UnsuppliedLoads> explanations) {}
+
+    public RestorationTrial(ModelDefinition model, long seed) {
+        this.seed = seed;
+        grid = new SimulatedGrid(model);
+        Storm storm = Storm.generate(model, SILENT_PERCENT, seed);
+        storm.getChangedPositions().forEach(grid::moveInField);
+        grid.releaseSwitches(storm.trippedBreakers());
+        storm.holdNodes().stream()
+                .limit(model.switches().size() / SWITCHES_PER_HOLD)
+                .forEach(node -> grid.addTag(TagKind.HOLD, node));
+        storm.taggedDevices().stream()
+                .limit(model.switches().size() / SWITCHES_PER_TAG)
+                .forEach(device -> grid.addTag(TagKind.DO_NOT_OPERATE, device));
+        storm.badQualityDevices().forEach(device -> grid.getInterlock().changePoint(device, PointValue.BAD_QUALITY));
+        storm.chatteringDevices().forEach(device -> grid.getInterlock().changePoint(device, PointValue.INTERMEDIATE));
+        grid.silenceStations(storm.getSilentStations());
+    }
+
+    public SupplyPlan createPlan() {
+        return SupplyPlanner.createPlan(grid.getState(), new SupplyRequest(null, null));
+    }
+
+    /** Runs {@code firstPlan}, and a new plan after it, since sensors then show where voltage has passed unknown switches. */
+    public Result executePlans(SupplyPlan firstPlan) {
+        Set<String> restorable = new RestorableLoadSearch(grid).findRestorableLoads();
+        Set<String> missed = new TreeSet<>(restorable);
+        missed.removeAll(executePlan(firstPlan));
+        int firstMissedCount = missed.size();
+        SupplyPlan secondPlan = createPlan();
+        missed.removeAll(executePlan(secondPlan));
+        return new Result(
+                restorable.size(),
+                firstMissedCount,
+                missed.size(),
+                secondPlan.unsupplied().stream()
+                        .filter(group -> group.loads().stream().anyMatch(missed::contains))
+                        .toList());
+    }
+
+    /** Runs {@code plan}, asserts that what it says about each load is true in the field, and returns the live loads. */
+    private Set<String> executePlan(SupplyPlan plan) {
+        Set<String> liveBefore = grid.listLiveLoads();
+        OrderRunner.runOrders(grid, plan, seed);
+        Set<String> liveAfter = grid.listLiveLoads();
+        Set<String> explained = plan.unsupplied().stream()
+                .flatMap(group -> group.loads().stream())
+                .collect(Collectors.toSet());
+        List<String> customers = grid.getDefinition().loads().stream()
+                .filter(load -> !load.shunt())
+                .map(ModelDefinition.Load::id)
+                .toList();
+        assertThat(Stream.concat(
+                        liveBefore.stream(), plan.orders().stream().flatMap(order -> order.restoredLoads().stream())))
+                .allMatch(liveAfter::contains);
+        assertThat(customers).allMatch(load -> liveAfter.contains(load) || explained.contains(load));
+        return liveAfter;
+    }
+}

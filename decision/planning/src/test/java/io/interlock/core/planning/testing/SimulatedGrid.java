@@ -1,0 +1,175 @@
+package io.interlock.core.planning.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.Position;
+import io.interlock.core.planning.outage.Planner;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.schedule.Plan;
+import io.interlock.core.schedule.PlanRequest;
+import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.TestInterlock;
+import io.interlock.core.telemetry.PointValue;
+import io.interlock.physics.PhysicalGrid;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The state machine joined to the simulator's physics, which moves the sensors and finds accidents. */
+public final class SimulatedGrid {
+    private final ModelDefinition definition;
+    private final TestInterlock interlock;
+    private final PhysicalGrid physics;
+    private final Map<Integer, List<ModelDefinition.VoltageSensor>> sensorsByNode;
+    private final Set<String> silentStations = new HashSet<>();
+
+    public SimulatedGrid(ModelDefinition definition) {
+        this.definition = definition;
+        interlock = new TestInterlock(definition);
+        physics = new PhysicalGrid(
+                definition, device -> definition.switches().get(device).normalPosition() == Position.CLOSED);
+        sensorsByNode = definition.voltageSensors().stream()
+                .collect(Collectors.groupingBy(sensor -> physics.getNodeIndex(sensor.node())));
+        sensorsByNode.keySet().forEach(this::reportSensors);
+    }
+
+    public static SimulatedGrid generateGrid(int stationCount, long seed) {
+        return new SimulatedGrid(GridGenerator.generate(stationCount, seed));
+    }
+
+    public ModelDefinition getDefinition() {
+        return definition;
+    }
+
+    public TestInterlock getInterlock() {
+        return interlock;
+    }
+
+    public InterlockState getState() {
+        return interlock.getState();
+    }
+
+    public Plan createPlan(PlanRequest.Goal goal, PlanRequest.Equipment equipment, String id) {
+        return Planner.createPlan(getState(), new PlanRequest(goal, equipment, id));
+    }
+
+    public boolean isLive(String node) {
+        return physics.isLive(physics.getNodeIndex(node));
+    }
+
+    public Set<String> listLiveLoads() {
+        return definition.loads().stream()
+                .filter(load -> !load.shunt() && isLive(load.node()))
+                .map(ModelDefinition.Load::id)
+                .collect(Collectors.toSet());
+    }
+
+    public Set<String> listAbnormalSwitches() {
+        List<ModelDefinition.Switch> switches = definition.switches();
+        return IntStream.range(0, switches.size())
+                .filter(device ->
+                        physics.isClosed(device) != (switches.get(device).normalPosition() == Position.CLOSED))
+                .mapToObj(device -> switches.get(device).id())
+                .collect(Collectors.toSet());
+    }
+
+    /** Moves a switch without a command. */
+    public void moveInField(String device, Position position) {
+        interlock.changePoint(device, PointValue.valueOf(position.name()));
+        physics.setClosed(getIndex(device), position == Position.CLOSED, this::reportSensors);
+    }
+
+    public void tripBreakers(String... breakers) {
+        Stream.of(breakers).forEach(breaker -> moveInField(breaker, Position.OPEN));
+    }
+
+    public void releaseSwitches(List<String> devices) {
+        devices.forEach(device -> interlock.submitRequest(
+                "bob", new Request.ReleaseSwitches(null, List.of(device), false, null, "patrolled")));
+    }
+
+    public void silenceStations(Collection<String> stations) {
+        silentStations.addAll(stations);
+        interlock.advanceTime(3_000, silentStations.toArray(String[]::new));
+    }
+
+    /** Adds a DO_NOT_OPERATE tag to the switch {@code id}, or a tag of another kind to the node {@code id}. */
+    public Tag addTag(TagKind kind, String id) {
+        boolean isDevice = kind == TagKind.DO_NOT_OPERATE;
+        return (Tag) interlock.submitRequest(
+                "carol",
+                new Request.AddTag(null, kind, isDevice ? id : null, isDevice ? null : id, null, "crew on site"));
+    }
+
+    public void executePlan(Plan plan) {
+        assertThat(plan.feasible()).as(plan.obstacle()).isTrue();
+        executeSteps(plan.steps(), plan.overrides());
+    }
+
+    public void executeSteps(List<ScheduleStep> steps, List<Plan.RequiredOverride> overrides) {
+        IntStream.range(0, steps.size()).forEach(index -> completeCommand(dispatchStep(steps, overrides, index)));
+    }
+
+    /** Opens {@code device} by a command, with an override if it needs one. */
+    public void switchOff(String device) {
+        completeCommand(dispatchCommand(new ScheduleStep(device, Action.OPEN, false, null), true));
+    }
+
+    /** Asserts that the step with {@code index} is dispatched, with an override only if {@code overrides} announces one. */
+    Decision dispatchStep(List<ScheduleStep> steps, List<Plan.RequiredOverride> overrides, int index) {
+        return dispatchCommand(steps.get(index), overrides.stream().anyMatch(override -> override.step() == index + 1));
+    }
+
+    /** Moves the device of a dispatched command, and asserts that this causes no accident. */
+    void completeCommand(Decision decision) {
+        int device = getIndex(decision.device());
+        assertThat(physics.findAccident(device, decision.synchronize()))
+                .as(decision.device())
+                .isNull();
+        interlock.executeInField(decision);
+        physics.setClosed(device, decision.action() == Action.CLOSE, this::reportSensors);
+    }
+
+    private Decision dispatchCommand(ScheduleStep step, boolean mayOverride) {
+        Decision decision = interlock.requestAndDispatch(step.device(), step.action(), step.synchronize());
+        if (mayOverride && decision.outcome() == Outcome.REFUSED) {
+            RuleOverride override = (RuleOverride) interlock.submitRequest(
+                    "alice", new Request.RequestOverride(null, decision.decisionId(), "planned"));
+            interlock.submitRequest("bob", new Request.ApproveOverride(null, override.id()));
+            decision = (Decision) interlock.submitRequest(
+                    "alice",
+                    new Request.Command(
+                            override.id(), step.device(), step.action(), step.synchronize(), override.id(), true));
+        }
+        assertThat(decision.reasons()).extracting(Reason::message).isEmpty();
+        return decision;
+    }
+
+    private int getIndex(String device) {
+        return getState().getModel().getPoints().requireIndex(device);
+    }
+
+    private void reportSensors(int node) {
+        if (!silentStations.contains(definition.nodes().get(node).station())) {
+            sensorsByNode
+                    .getOrDefault(node, List.of())
+                    .forEach(sensor -> interlock.changePoint(
+                            sensor.id(), physics.isLive(node) ? PointValue.LIVE : PointValue.DEAD));
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.interlock.core.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A switch that is open against its normal position, or a breaker after any recorded opening. A supply plan
+ * closes it only after a release, which ends with its next movement. No permit depends on a release.
+ *
+ * @param openedBy the user whose command opened it
+ * @param releasedBy the operator who released it, or null
+ */
+public record OpenSwitch(
+        String device,
+        String station,
+        Cause cause,
+        @Nullable String openedBy,
+        @Nullable Long openedAtWallTimeMs,
+        @Nullable String releasedBy) {
+    public boolean isUnreleasedTrip() {
+        return cause == Cause.TRIPPED && releasedBy == null;
+    }
+
+    /** Why the switch is open. */
+    public enum Cause {
+        /** A breaker opened without a command: by protection, or by local operation. */
+        TRIPPED,
+        /** A command opened it, or it is no breaker. */
+        SWITCHED_OFF,
+        /** It has been open since its first report. */
+        UNRECORDED
+    }
+}

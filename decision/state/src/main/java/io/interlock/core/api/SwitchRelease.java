@@ -1,0 +1,13 @@
+package io.interlock.core.api;
+
+import io.interlock.core.format.SinceLevel;
+import java.util.List;
+
+/**
+ * An operator's statement that plans may close {@code devices}, or its withdrawal.
+ *
+ * @param skipped the requested devices that are not open, or that have moved since the version that the request names
+ */
+@SinceLevel(2)
+public record SwitchRelease(String user, boolean withdrawn, List<String> devices, List<String> skipped)
+        implements Resource {}

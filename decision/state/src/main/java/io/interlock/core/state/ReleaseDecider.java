@@ -1,0 +1,44 @@
+package io.interlock.core.state;
+
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.SwitchRelease;
+import io.interlock.core.api.User;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+
+/** Decides the release of tripped and switched-off devices for use by plans. */
+final class ReleaseDecider {
+    private ReleaseDecider() {}
+
+    static SwitchRelease releaseSwitches(InterlockState state, User user, Request.ReleaseSwitches request) {
+        DecisionContext.validateText("justification", request.justification(), DecisionContext.MAX_TEXT_LENGTH);
+        int count = request.devices().size();
+        if (count == 0 || count > Request.ReleaseSwitches.MAX_DEVICE_COUNT) {
+            throw RejectedException.createInvalid("The release names %d devices; expected 1 to %d"
+                    .formatted(count, Request.ReleaseSwitches.MAX_DEVICE_COUNT));
+        }
+        long seenVersion = Objects.requireNonNullElse(request.networkVersion(), Long.MAX_VALUE);
+        GridModel model = state.getModel();
+        List<String> accepted = new ArrayList<>();
+        List<String> skipped = new ArrayList<>();
+        for (String id : new LinkedHashSet<>(request.devices())) {
+            int device = model.getPoints().findIndex(id);
+            if (device == IdIndex.ABSENT || !model.isSwitch(device)) {
+                throw RejectedException.createNotFound("switch", id);
+            }
+            DecisionContext.requireAuthority(
+                    user, List.of(model.getSwitch(device).station()));
+            Movement movement = state.findLastMovement(device);
+            boolean isCurrent = state.findOpenSwitch(device) != null
+                    && (movement == null || movement.networkVersion() <= seenVersion);
+            (isCurrent ? accepted : skipped).add(id);
+        }
+        return new SwitchRelease(user.name(), request.withdraw(), List.copyOf(accepted), List.copyOf(skipped));
+    }
+}

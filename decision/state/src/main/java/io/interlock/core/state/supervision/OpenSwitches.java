@@ -1,0 +1,58 @@
+package io.interlock.core.state.supervision;
+
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.SwitchRelease;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.state.table.NetworkTables;
+import org.jspecify.annotations.Nullable;
+
+/** Why each switch is open, and who has released it. The release is part of its history, so a movement ends it. */
+public final class OpenSwitches {
+    private OpenSwitches() {}
+
+    /** Returns null unless {@code device} is an {@link OpenSwitch} by its last known position. */
+    public static @Nullable OpenSwitch findOpenSwitch(Supervision supervision, NetworkTables tables, int device) {
+        ModelDefinition.Switch definition = tables.grid().getModel().getSwitch(device);
+        if (definition.kind() == SwitchKind.EARTHING_SWITCH
+                || supervision.findKnownValue(device, tables) != Reading.OPEN) {
+            return null;
+        }
+        PointHistory history = supervision.points.getHistory(device);
+        Movement movement = history.lastMovement();
+        if (definition.normalPosition() == Position.OPEN
+                && (movement == null || !definition.kind().isLoadBreaking())) {
+            return null;
+        }
+        if (movement == null) {
+            return new OpenSwitch(
+                    definition.id(),
+                    definition.station(),
+                    OpenSwitch.Cause.UNRECORDED,
+                    null,
+                    null,
+                    history.releasedBy());
+        }
+        boolean isTrip = MovementTracker.isPossibleTrip(definition.kind(), movement.action(), movement.cause());
+        return new OpenSwitch(
+                definition.id(),
+                definition.station(),
+                isTrip ? OpenSwitch.Cause.TRIPPED : OpenSwitch.Cause.SWITCHED_OFF,
+                movement.user(),
+                movement.wallTimeMs(),
+                history.releasedBy());
+    }
+
+    public static void applyRelease(Supervision supervision, GridModel model, SwitchRelease release) {
+        for (String id : release.devices()) {
+            int device = model.getPoints().requireIndex(id);
+            supervision.points.setHistory(
+                    device,
+                    supervision.points.getHistory(device).withReleasedBy(release.withdrawn() ? null : release.user()));
+        }
+    }
+}

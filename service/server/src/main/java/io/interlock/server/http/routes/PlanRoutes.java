@@ -1,0 +1,132 @@
+package io.interlock.server.http.routes;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import io.interlock.console.view.GridView;
+import io.interlock.core.api.OpenSwitchList;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.SwitchRelease;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.planning.ScheduleReverser;
+import io.interlock.core.planning.outage.Planner;
+import io.interlock.core.planning.remedy.RemedyPlanner;
+import io.interlock.core.planning.supply.SupplyPlanner;
+import io.interlock.core.schedule.Plan;
+import io.interlock.core.schedule.PlanRequest;
+import io.interlock.core.schedule.Remedy;
+import io.interlock.core.schedule.RemedyRequest;
+import io.interlock.core.schedule.Schedule;
+import io.interlock.core.schedule.ScheduleChecker;
+import io.interlock.core.schedule.ScheduleReport;
+import io.interlock.core.schedule.SupplyPlan;
+import io.interlock.core.schedule.SupplyRequest;
+import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.codec.ScheduleFiles;
+import io.interlock.protocol.http.ApiHeaders;
+import io.interlock.replica.QueryClass;
+import io.interlock.server.http.routing.Route;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Schedules, plans and remedies, which run on a copy of the state, and the releases that plans depend on. */
+final class PlanRoutes {
+    private final RouteContext context;
+
+    PlanRoutes(RouteContext context) {
+        this.context = context;
+    }
+
+    List<Route> createRoutes() {
+        return List.of(
+                defineScheduleRoute(
+                        "/v1/schedules",
+                        "Check steps cumulatively on a copy of the live state",
+                        ScheduleReport.class,
+                        ScheduleChecker::checkSchedule),
+                defineScheduleRoute(
+                        "/v1/reversals",
+                        "Find the steps that undo a schedule, as far as it has run",
+                        Plan.class,
+                        ScheduleReverser::reverseSchedule),
+                defineJsonRoute(
+                        "/v1/plans",
+                        "Find a schedule that isolates and earths equipment, or restores it",
+                        PlanRequest.class,
+                        Plan.class,
+                        QueryClass.STUDY,
+                        Planner::createPlan),
+                defineJsonRoute(
+                        "/v1/supply-plans",
+                        "Find the orders that restore supply to a load, a station or the whole grid",
+                        SupplyRequest.class,
+                        SupplyPlan.class,
+                        QueryClass.GRID_STUDY,
+                        SupplyPlanner::createPlan),
+                defineJsonRoute(
+                        "/v1/remedies",
+                        "Find the steps that clear the refusal of a command",
+                        RemedyRequest.class,
+                        Remedy.class,
+                        QueryClass.STUDY,
+                        RemedyPlanner::findRemedy),
+                Route.define(GET, "/v1/open-switches", "List the tripped and switched-off devices, with their releases")
+                        .addQueryParameter("station", "A station id.")
+                        .replyWith(
+                                OpenSwitchList.class,
+                                exchange -> context.readState(
+                                        exchange, state -> listOpenSwitches(state, exchange.findParameter("station")))),
+                context.defineLoggedRequest(
+                        Route.define(
+                                POST,
+                                "/v1/switch-releases",
+                                "Let plans close tripped or switched-off devices, or withdraw that"),
+                        Request.ReleaseSwitches.class,
+                        SwitchRelease.class));
+    }
+
+    private static OpenSwitchList listOpenSwitches(InterlockState state, @Nullable String station) {
+        GridModel model = state.getModel();
+        IntStream devices = station == null
+                ? IntStream.range(0, model.getSwitchCount())
+                : model.getStationPoints(GridView.requireStation(model, station))
+                        .intStream()
+                        .filter(model::isSwitch);
+        return new OpenSwitchList(
+                state.getVersion(),
+                devices.boxed()
+                        .flatMap(device -> Stream.ofNullable(state.findOpenSwitch(device)))
+                        .toList());
+    }
+
+    private <T> Route defineScheduleRoute(
+            String path, String summary, Class<T> replyType, BiFunction<InterlockState, Schedule, T> study) {
+        return Route.define(POST, path, summary)
+                .acceptBody(Schedule.class, ScheduleFiles.MAX_BYTES, ApiHeaders.JSON, ApiHeaders.CSV)
+                .replyWith(
+                        replyType,
+                        exchange -> supplyAsync(
+                                        () -> ScheduleFiles.parseSchedule(
+                                                exchange.body().getBytes()),
+                                        context.workers())
+                                .thenCompose(schedule -> context.readState(
+                                        exchange, QueryClass.STUDY, state -> study.apply(state, schedule))));
+    }
+
+    private <R, T> Route defineJsonRoute(
+            String path,
+            String summary,
+            Class<R> requestType,
+            Class<T> replyType,
+            QueryClass queryClass,
+            BiFunction<InterlockState, R, T> study) {
+        return Route.define(POST, path, summary).acceptJson(requestType).replyWith(replyType, exchange -> {
+            R request = exchange.bindBody(requestType);
+            return context.readState(exchange, queryClass, state -> study.apply(state, request));
+        });
+    }
+}

@@ -1,0 +1,62 @@
+package io.interlock.benchmarks.planning;
+
+import io.interlock.benchmarks.check.Grids;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.planning.testing.RestorationTrial;
+import io.interlock.core.schedule.SupplyPlan;
+import java.util.Arrays;
+
+/**
+ * Times the whole-grid supply plan after each seed's storm, runs it, and compares the result with an independent search.
+ * Arguments: a station count or model file, the first seed and the seed count. Any refusal or accident ends the run.
+ */
+public final class SupplyPlanBenchmark {
+    private static final double MIN_RESTORED_PERCENT = 99;
+
+    private SupplyPlanBenchmark() {}
+
+    public static void main(String[] args) {
+        ModelDefinition model = Grids.loadModel(args[0]).getDefinition();
+        long firstSeed = Long.parseLong(args[1]);
+        double worstPercent = 100;
+        System.out.println("seed  plan ms  orders  steps  longest chain  restorable  missed 1st  missed  restored %");
+        for (long seed = firstSeed; seed < firstSeed + Long.parseLong(args[2]); seed++) {
+            RestorationTrial trial = new RestorationTrial(model, seed);
+            long startNs = System.nanoTime();
+            SupplyPlan plan = trial.createPlan();
+            double durationMs = (System.nanoTime() - startNs) / 1e6;
+            RestorationTrial.Result result = trial.executePlans(plan);
+            double percent = 100 - 100.0 * result.missedCount() / Math.max(1, result.restorableCount());
+            worstPercent = Math.min(worstPercent, percent);
+            System.out.printf(
+                    "%4d %8.0f %7d %6d %14d %11d %11d %7d %11.2f%n",
+                    seed,
+                    durationMs,
+                    plan.orders().size(),
+                    plan.orders().stream()
+                            .mapToInt(order -> order.steps().size())
+                            .sum(),
+                    countStepsOfLongestChain(plan),
+                    result.restorableCount(),
+                    result.missedByFirstPlanCount(),
+                    result.missedCount(),
+                    percent);
+            if (Boolean.getBoolean("verbose")) {
+                result.explanations().forEach(group -> System.out.println("  missed " + group));
+            }
+        }
+        System.exit(worstPercent >= MIN_RESTORED_PERCENT ? 0 : 1);
+    }
+
+    private static int countStepsOfLongestChain(SupplyPlan plan) {
+        int[] stepCounts = new int[plan.orders().size() + 1];
+        for (SupplyPlan.PlannedOrder order : plan.orders()) {
+            stepCounts[order.number()] = order.steps().size()
+                    + order.waitsFor().stream()
+                            .mapToInt(number -> stepCounts[number])
+                            .max()
+                            .orElse(0);
+        }
+        return Arrays.stream(stepCounts).max().orElseThrow();
+    }
+}

@@ -1,0 +1,118 @@
+package io.interlock.cli.client;
+
+import com.google.auto.service.AutoService;
+import io.interlock.cli.Subcommand;
+import io.interlock.client.Session;
+import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.OpenSwitchList;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.SwitchRelease;
+import io.interlock.core.api.User;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+
+/** Lists and releases tripped and switched-off devices. */
+@AutoService(Subcommand.class)
+@Command(name = "trips", description = "List the tripped and switched-off devices, or release them for use by plans.")
+public final class TripsCommand extends ClientCommand {
+    private static final Table<OpenSwitch> SWITCHES = new Table<OpenSwitch>()
+            .addColumn("DEVICE", OpenSwitch::device)
+            .addColumn("STATION", OpenSwitch::station)
+            .addColumn("CAUSE", OpenSwitch::cause)
+            .addColumn(
+                    "OPENED AT",
+                    device -> device.openedAtWallTimeMs() == null
+                            ? null
+                            : Instant.ofEpochMilli(device.openedAtWallTimeMs()))
+            .addColumn("OPENED BY", OpenSwitch::openedBy)
+            .addColumn("RELEASED BY", OpenSwitch::releasedBy);
+
+    @Option(
+            names = "--station",
+            scope = ScopeType.INHERIT,
+            paramLabel = "ID",
+            description = "Only this station, for the list and --all.")
+    private @Nullable String station;
+
+    @Override
+    public Integer call() {
+        return printTable(
+                session -> session.getSupervision().listOpenSwitches(station).thenApply(OpenSwitchList::switches),
+                SWITCHES);
+    }
+
+    @Command(
+            name = "release",
+            description = "State that plans may close devices. A release ends when its device moves.")
+    int releaseSwitches(
+            @Parameters(paramLabel = "DEVICE") @Nullable List<String> devices,
+            @Option(names = "--all", description = "Every tripped breaker in your area, instead of named devices.")
+                    boolean all,
+            @Mixin Justification justification) {
+        if (all == (devices != null)) {
+            throw new InvalidInputException("expected either devices or --all");
+        }
+        return runWithSession(session -> {
+            if (devices != null) {
+                return submitReleases(session, devices, false, null, justification.text);
+            }
+            User user = session.getUser().join();
+            OpenSwitchList list =
+                    session.getSupervision().listOpenSwitches(station).join();
+            List<String> tripped = list.switches().stream()
+                    .filter(device -> device.isUnreleasedTrip() && user.hasAuthority(device.station()))
+                    .map(OpenSwitch::device)
+                    .toList();
+            return submitReleases(session, tripped, false, list.networkVersion(), justification.text);
+        });
+    }
+
+    @Command(name = "withdraw", description = "Withdraw the release of devices.")
+    int withdrawRelease(
+            @Parameters(paramLabel = "DEVICE", arity = "1..*") List<String> devices,
+            @Mixin Justification justification) {
+        return runWithSession(session -> submitReleases(session, devices, true, null, justification.text));
+    }
+
+    private int submitReleases(
+            Session session,
+            List<String> devices,
+            boolean withdraw,
+            @Nullable Long networkVersion,
+            String justification) {
+        List<SwitchRelease> releases = new ArrayList<>();
+        for (int start = 0; start < devices.size(); start += Request.ReleaseSwitches.MAX_DEVICE_COUNT) {
+            List<String> batch =
+                    devices.subList(start, Math.min(devices.size(), start + Request.ReleaseSwitches.MAX_DEVICE_COUNT));
+            releases.add(session.getSupervision()
+                    .releaseSwitches(new Request.ReleaseSwitches(
+                            UUID.randomUUID().toString(), batch, withdraw, networkVersion, justification))
+                    .join());
+        }
+        List<String> skipped =
+                releases.stream().flatMap(release -> release.skipped().stream()).toList();
+        String headline = "%s %d devices."
+                .formatted(
+                        withdraw ? "Withdrew the release of" : "Released",
+                        releases.stream()
+                                .mapToInt(release -> release.devices().size())
+                                .sum());
+        return printResult(
+                releases,
+                ignored -> Stream.concat(
+                        Stream.of(headline),
+                        skipped.stream()
+                                .map(device -> "Skipped " + device + ": it needs no release, or has just moved.")),
+                skipped.isEmpty());
+    }
+}
