@@ -82,6 +82,9 @@ public final class FaultCheckCommand implements Callable<Integer> {
     @Option(names = "--iec104-percent", description = "The share of stations that speak IEC 60870-5-104.")
     int iec104Percent = 50;
 
+    @Option(names = "--proxy-percent", description = "The share of those that a SCADA also switches through a proxy.")
+    int proxyPercent = 50;
+
     @Option(
             names = "--iec104-behavior",
             split = ",",
@@ -145,6 +148,8 @@ public final class FaultCheckCommand implements Callable<Integer> {
         requireOption(
                 iec104Percent >= 0 && iec104Percent <= 100,
                 "--iec104-percent is " + iec104Percent + ", expected 0 to 100");
+        requireOption(
+                proxyPercent >= 0 && proxyPercent <= 100, "--proxy-percent is " + proxyPercent + ", expected 0 to 100");
         if (!isCheckOnly) {
             if (clusterFile == null) {
                 recordLocalRun();
@@ -166,6 +171,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 stationCount,
                 replicaCount,
                 iec104Percent,
+                proxyPercent,
                 iec104Behaviors,
                 updateRate,
                 leaderTimeoutMs,

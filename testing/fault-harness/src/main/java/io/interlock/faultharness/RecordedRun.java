@@ -5,6 +5,7 @@ import io.interlock.faultharness.client.FieldControl;
 import io.interlock.faultharness.client.HttpTransport;
 import io.interlock.faultharness.client.ServiceClient;
 import io.interlock.faultharness.cluster.ProxiedCluster;
+import io.interlock.faultharness.cluster.ScadaClient;
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.injection.FaultContext;
 import io.interlock.faultharness.injection.FaultSchedule;
@@ -59,6 +60,7 @@ record RecordedRun(
                             new FieldControl(cluster, transport),
                             recorder,
                             new Random(seed)),
+                    clusterFile,
                     localCluster);
             for (String replica : client.listReplicas()) {
                 client.downloadFile(replica, "/v1/decision-export", directory.getExportFile(replica));
@@ -73,10 +75,12 @@ record RecordedRun(
         }
     }
 
-    private void runWorkload(WorkloadContext context, @Nullable ProxiedCluster localCluster) {
+    private void runWorkload(WorkloadContext context, Path clusterFile, @Nullable ProxiedCluster localCluster) {
         int previousPercent = context.field().getSetting("travelTimePercent");
         context.field().putSetting("travelTimePercent", TRAVEL_TIME_PERCENT);
-        try (AdversarialWorkload workload = new AdversarialWorkload(context, commandRate, testsExpiry)) {
+        try (ScadaClient scada = new ScadaClient(clusterFile, directory.getModelFile(), context.recorder());
+                AdversarialWorkload workload = new AdversarialWorkload(context, commandRate, testsExpiry)) {
+            workload.startScadaCommands(scada);
             if (hasPlannedOutages) {
                 workload.startPlannedOutages();
             }

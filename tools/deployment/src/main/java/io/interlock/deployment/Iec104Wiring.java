@@ -128,7 +128,7 @@ final class Iec104Wiring {
         if (!settings.hasNonNull("requireVerified")) {
             settings.put("requireVerified", false);
         }
-        if (options.isShadow() && options.appliesTo(stationId)) {
+        if (options.isShadow() && options.stationFilter().test(stationId)) {
             settings.put("shadow", true);
         }
         if (settings.path("shadow").asBoolean()) {
@@ -176,7 +176,7 @@ final class Iec104Wiring {
         Map<String, String> addresses = new LinkedHashMap<>();
         for (JsonNode station : iec104.path("stations")) {
             String stationId = station.path("station").asText();
-            if (options.appliesTo(stationId)) {
+            if (options.stationFilter().test(stationId)) {
                 String address = gateway.formatAddress(reserveProxyPort(stationId, previousStations, ports));
                 ((ObjectNode) station).put("proxyAddress", address);
                 addresses.put(stationId, address);

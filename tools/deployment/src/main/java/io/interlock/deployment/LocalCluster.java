@@ -47,8 +47,11 @@ public final class LocalCluster implements AutoCloseable {
                 && options.iec104StationCount == 0) {
             throw new InvalidInputException("--scada-proxy and --shadow need --iec104-config or --iec104-stations");
         }
+        ExternalStations external =
+                options.iec104File == null ? null : ExternalStations.readFile(options.iec104File, model);
         iec104 = new Iec104Options(
-                options.iec104File == null ? null : ExternalStations.readFile(options.iec104File, model),
+                external,
+                station -> external == null || external.findStation(station) != null,
                 options.isShadow,
                 options.hasScadaProxy ? ports : null,
                 options.iec104Behaviors);

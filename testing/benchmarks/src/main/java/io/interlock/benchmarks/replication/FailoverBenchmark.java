@@ -97,6 +97,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
                 stationCount,
                 replicaCount,
                 0,
+                0,
                 List.of(),
                 BenchSettings.STORM_UPDATE_RATE,
                 leaderTimeoutMs,

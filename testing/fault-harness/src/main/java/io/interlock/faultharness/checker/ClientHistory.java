@@ -8,6 +8,7 @@ import io.interlock.faultharness.recording.Exchange;
 import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.RecordDirectory;
+import io.interlock.faultharness.recording.ScadaCommand;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -29,6 +31,7 @@ final class ClientHistory {
     private final Map<String, Map<String, Decision>> exports = new TreeMap<>();
     private final Map<String, Long> firstSendTimesNs = new HashMap<>();
     private final Map<Decision, Long> firstReplyTimesNs = new HashMap<>();
+    private final Map<String, ScadaCommand> scadaCommands = new HashMap<>();
     private final List<Decision> decisions;
     private final List<TimedDecision> timedDecisions;
     private long endNs = Long.MIN_VALUE;
@@ -49,6 +52,7 @@ final class ClientHistory {
         decisions = distinctDecisions.stream()
                 .sorted(Comparator.comparingLong(Decision::version))
                 .toList();
+        indexScadaCommands();
         timedDecisions = computeTimeBounds();
     }
 
@@ -64,6 +68,23 @@ final class ClientHistory {
         answers.add(answer);
         firstReplyTimesNs.merge(answer.decision(), exchange.receiveNs(), Math::min);
         return answer.exchange();
+    }
+
+    private void indexScadaCommands() {
+        for (ScadaCommand command : listObservations(ScadaCommand.class)) {
+            scadaCommands.put(command.formatRequestKey(), command);
+            firstSendTimesNs.put(command.formatRequestKey(), command.sendNs());
+            endNs = Math.max(endNs, command.receiveNs());
+        }
+        for (Decision decision : decisions) {
+            findScadaCommand(decision)
+                    .filter(ScadaCommand::hasPositiveConfirmation)
+                    .ifPresent(command -> firstReplyTimesNs.put(decision, command.receiveNs()));
+        }
+    }
+
+    Optional<ScadaCommand> findScadaCommand(Decision decision) {
+        return Optional.ofNullable(scadaCommands.get(decision.requestKey()));
     }
 
     private List<TimedDecision> computeTimeBounds() {

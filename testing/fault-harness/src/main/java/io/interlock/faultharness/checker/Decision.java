@@ -2,6 +2,7 @@ package io.interlock.faultharness.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.recording.ScadaCommand;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -32,7 +33,8 @@ record Decision(
         return new Decision(
                 json.path("decisionId").asText(),
                 json.path("networkVersion").asLong(),
-                json.path("user").asText() + "/" + json.path("requestId").asText(),
+                formatRequestKey(
+                        json.path("user").asText(), json.path("requestId").asText()),
                 json.path("outcome").asText(),
                 grid.getPoint(json.path("device").asText()),
                 json.path("action").asText().equals("CLOSE"),
@@ -42,6 +44,11 @@ record Decision(
                 listReasonCodes(json, reason -> true),
                 listReasonCodes(json, reason -> reason.path("dependsOnUnknown").asBoolean()),
                 CONTENT_FIELDS.stream().map(json::path).toList().hashCode());
+    }
+
+    /** A SCADA knows only the part of a proxy's {@code requestId} that repeats its ASDU. */
+    private static String formatRequestKey(String user, String requestId) {
+        return user + "/" + requestId.substring(user.equals(ScadaCommand.USER) ? requestId.lastIndexOf('-') + 1 : 0);
     }
 
     private static List<String> listReasonCodes(JsonNode json, Predicate<JsonNode> filter) {

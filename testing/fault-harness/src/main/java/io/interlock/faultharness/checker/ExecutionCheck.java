@@ -4,6 +4,7 @@ import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.grid.SwitchingRules;
 import io.interlock.faultharness.grid.Value;
 import io.interlock.faultharness.grid.World;
+import io.interlock.faultharness.recording.ScadaCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ record ExecutionCheck(RunHistory run, Report report) {
     /** The delivery window of 2 s, on a station clock whose last reading is up to 2 s old. */
     private static final long MAX_DELIVERY_NS = TimeUnit.SECONDS.toNanos(4);
 
+    private static final long PROXY_DELIVERY_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long IEC_104_SELECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
     void checkMovements() {
@@ -28,6 +30,10 @@ record ExecutionCheck(RunHistory run, Report report) {
             List<TimedDecision> candidates = unusedDispatches.getOrDefault(movement.device(), new ArrayList<>());
             Optional<TimedDecision> dispatch = candidates.stream()
                     .filter(candidate -> explainsMovement(candidate, movement))
+                    .filter(candidate -> run.clients()
+                            .findScadaCommand(candidate.decision())
+                            .map(execute -> explainsMovement(execute, movement))
+                            .orElse(true))
                     .findFirst();
             dispatch.ifPresent(candidates::remove);
             report.addCase(
@@ -51,6 +57,12 @@ record ExecutionCheck(RunHistory run, Report report) {
                 && decision.isClose() == movement.isClose()
                 && dispatch.earliestNs() < movement.acceptedNs()
                 && (decision.isLoadBreakingOpening() || movement.acceptedNs() <= deadlineNs);
+    }
+
+    /** The delivery window of a SCADA's execute starts at the proxy, for an opening too. */
+    private static boolean explainsMovement(ScadaCommand execute, FieldHistory.Movement movement) {
+        return !execute.hasNegativeConfirmation()
+                && movement.acceptedNs() <= execute.sendNs() + PROXY_DELIVERY_NS + IEC_104_SELECT_TIMEOUT_NS;
     }
 
     private void checkTrueState(FieldHistory.Movement movement, long timeNs, boolean isSynchronized) {

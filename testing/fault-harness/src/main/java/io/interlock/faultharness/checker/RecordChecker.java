@@ -14,6 +14,7 @@ public final class RecordChecker {
         new PermitCheck(run, report).checkPermits();
         new OverrideCheck(run, report).checkOverrides();
         new ExecutionCheck(run, report).checkMovements();
+        new ScadaCheck(run, report).checkCommands();
         new AvailabilityCheck(run, report).checkAvailability();
         return report;
     }

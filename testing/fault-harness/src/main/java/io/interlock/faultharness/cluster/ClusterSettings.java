@@ -16,6 +16,7 @@ public record ClusterSettings(
         int stationCount,
         int replicaCount,
         int iec104Percent,
+        int proxyPercent,
         List<String> iec104Behaviors,
         int updateRate,
         @Nullable Integer leaderTimeoutMs,

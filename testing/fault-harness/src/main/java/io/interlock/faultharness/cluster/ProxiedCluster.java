@@ -31,6 +31,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -85,7 +87,12 @@ public final class ProxiedCluster implements AutoCloseable {
         List<Integer> iec104Ports = ports.allocatePortList(settings.stationCount() * settings.iec104Percent() / 100);
         Map<String, Path> simulatorFiles = field.writeConfigurations(
                 new SimulatedField.Settings(settings.updateRate(), settings.stationCount(), false, iec104Ports, true),
-                new Iec104Options(null, false, null, new BehaviorSelection(settings.iec104Behaviors())));
+                new Iec104Options(
+                        null,
+                        selectScadaStations(model)::contains,
+                        false,
+                        ports,
+                        new BehaviorSelection(settings.iec104Behaviors())));
         addProcess(SIMULATOR, "simulate", requireNonNull(simulatorFiles.get(SIMULATOR)));
         Host spare = List.copyOf(replicas.values()).getLast();
         writeSpareFiles(spare);
@@ -103,6 +110,14 @@ public final class ProxiedCluster implements AutoCloseable {
         Path clusterFile = directory.root().resolve("cluster.json");
         Json.writeSecret(clusterFile, field.createClusterFile(name -> 0));
         return clusterFile;
+    }
+
+    /** Spreads the share of stations with a SCADA proxy evenly over the model. */
+    private Set<String> selectScadaStations(ModelDefinition model) {
+        return IntStream.range(0, model.stations().size())
+                .filter(index -> index * settings.proxyPercent() % 100 < settings.proxyPercent())
+                .mapToObj(index -> model.stations().get(index).id())
+                .collect(Collectors.toSet());
     }
 
     private void writeSpareFiles(Host spare) throws IOException {

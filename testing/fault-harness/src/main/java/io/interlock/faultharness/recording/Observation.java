@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Observation.Start.class, name = "start"),
     @JsonSubTypes.Type(value = Exchange.class, name = "exchange"),
+    @JsonSubTypes.Type(value = ScadaCommand.class, name = "scadaCommand"),
     @JsonSubTypes.Type(value = Observation.HealedFault.class, name = "fault"),
     @JsonSubTypes.Type(value = Observation.TelemetryDelay.class, name = "telemetryDelay"),
     @JsonSubTypes.Type(value = Observation.ModelChange.class, name = "modelChange"),
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Observation
         permits Observation.Start,
                 Exchange,
+                ScadaCommand,
                 Observation.HealedFault,
                 Observation.TelemetryDelay,
                 Observation.ModelChange,

@@ -1,5 +1,6 @@
 package io.interlock.faultharness.workload;
 
+import io.interlock.faultharness.cluster.ScadaClient;
 import io.interlock.faultharness.grid.Grid;
 import java.time.Duration;
 import java.util.List;
@@ -77,6 +78,11 @@ public final class AdversarialWorkload implements AutoCloseable {
                 repeatScenario(400, 1, () -> permits.holdAndCancelPermits(List.of(context.pickElement(devices))));
             }
         }
+    }
+
+    /** Adds operators who switch through the SCADA proxies, if the cluster has any. */
+    public void startScadaCommands(ScadaClient scada) {
+        repeatScenario(100, 100, new ScadaScenario(context, scada)::operateRandomDevice);
     }
 
     /** Multiplies the rate of random commands. */

@@ -1,7 +1,5 @@
 package io.interlock.systemtests.proxy;
 
-import static io.interlock.core.model.Position.CLOSED;
-import static io.interlock.core.model.Position.OPEN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.Decision;
@@ -10,7 +8,6 @@ import io.interlock.core.api.Resource;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
 import io.interlock.core.kernel.rules.RuleModes;
-import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.InterlockState;
 import io.interlock.gateway.Gateway;
 import io.interlock.gateway.GatewayConfiguration;
@@ -40,20 +37,14 @@ import org.junit.jupiter.api.io.TempDir;
  */
 abstract class AbstractOutstationTest {
     static final String PROXY_USER = "carol";
+    private static final String RTU_ADDRESS = "rtu:2404";
 
     final SimulatedWorld world = new SimulatedWorld(1);
     final SimulatedReplicaGroup group = new SimulatedReplicaGroup(
-            world,
-            3,
-            new TestNetworkBuilder()
-                    .addSource("source", "bus")
-                    .addBreaker("SPARE", "bus", "stub", OPEN)
-                    .addBreaker("FEEDER", "bus", "town", CLOSED)
-                    .addLoad("load", "town")
-                    .addEarthingSwitch("EARTH", "bus", OPEN)
-                    .buildDefinition(),
-            RuleModes.DEFAULTS);
-    final SingleMasterOutstation outstation = new SingleMasterOutstation(world.startProcess("rtu"));
+            world, 3, SingleMasterOutstation.createNetwork().buildDefinition(), RuleModes.DEFAULTS);
+    private final SimulatedProcess rtuProcess = world.startProcess("rtu");
+    final SingleMasterOutstation outstation =
+            new SingleMasterOutstation(rtuProcess, rtuProcess.createNetwork(null), RTU_ADDRESS);
     final Map<String, SimulatedProcess> gateways = new HashMap<>();
 
     final CommittedLog log = new CommittedLog(world, group.getInitialSnapshot(), List.of());
@@ -65,13 +56,7 @@ abstract class AbstractOutstationTest {
     /** {@code settings} are JSON members of the station, in which GATEWAY stands for the gateway's id. */
     void startGateways(String settings) throws IOException {
         group.addObserver(log);
-        Files.writeString(directory.resolve("points.csv"), """
-                station,point,type,common_address,address,command_address
-                A,SPARE,double,5,1,17
-                A,FEEDER,double,5,2,18
-                A,EARTH,double,5,3,19
-                A,tap changer,pass_through,5,,32
-                """);
+        Files.writeString(directory.resolve("points.csv"), SingleMasterOutstation.POINT_LIST);
         Map<String, String> replicas = group.getReplicas().stream()
                 .collect(Collectors.toMap(SimulatedReplica::getId, SimulatedReplica::getGatewayAddress));
         for (String id : List.of("g1", "g2")) {
@@ -81,7 +66,7 @@ abstract class AbstractOutstationTest {
                     """.formatted(
                             PROXY_USER,
                             allowedClient,
-                            SingleMasterOutstation.ADDRESS,
+                            RTU_ADDRESS,
                             settings.replace("GATEWAY", id).replace('\'', '"')));
             SimulatedProcess process = world.startProcess(id);
             gateways.put(id, process);

@@ -1,8 +1,11 @@
 package io.interlock.systemtests.proxy;
 
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.iec104.link.LinkLayer;
+import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
-import io.interlock.transport.simulation.SimulatedProcess;
+import io.interlock.transport.Network;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,7 +14,15 @@ import java.util.List;
  * STARTDT evicts the active connection unannounced, and an I-frame on an evicted connection closes it.
  */
 final class SingleMasterOutstation {
-    static final String ADDRESS = "rtu:2404";
+    static final String POINT_LIST = """
+            station,point,type,common_address,address,command_address
+            A,SPARE,double,5,1,17
+            A,FEEDER,double,5,2,18
+            A,EARTH,double,5,3,19
+            A,tap changer,pass_through,5,,32
+            """;
+
+    final Cancellable listener;
 
     /** Every received ASDU except interrogations. */
     final List<String> requests = new ArrayList<>();
@@ -25,8 +36,17 @@ final class SingleMasterOutstation {
     private final List<Session> sessions = new ArrayList<>();
     private final String[] states = {"01", "02", "01"};
 
-    SingleMasterOutstation(SimulatedProcess process) {
-        process.createNetwork(null).listen(process, ADDRESS, LinkLayer.FRAMING, () -> new Session(process));
+    SingleMasterOutstation(EventLoop loop, Network network, String address) {
+        listener = network.listen(loop, address, LinkLayer.FRAMING, () -> new Session(loop));
+    }
+
+    static TestNetworkBuilder createNetwork() {
+        return new TestNetworkBuilder()
+                .addSource("source", "bus")
+                .addBreaker("SPARE", "bus", "stub", Position.OPEN)
+                .addBreaker("FEEDER", "bus", "town", Position.CLOSED)
+                .addLoad("load", "town")
+                .addEarthingSwitch("EARTH", "bus", Position.OPEN);
     }
 
     void closeConnections() {

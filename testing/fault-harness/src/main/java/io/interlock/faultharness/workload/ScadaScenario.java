@@ -1,0 +1,54 @@
+package io.interlock.faultharness.workload;
+
+import io.interlock.faultharness.cluster.ScadaClient;
+import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.recording.ScadaCommand;
+import io.interlock.faultharness.recording.Timing;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** An operator at a SCADA, who repeats a command without knowing whether it ran. */
+final class ScadaScenario {
+    private static final int MAX_ATTEMPTS = 3;
+
+    private final WorkloadContext context;
+    private final ScadaClient scada;
+    private final List<List<Grid.Point>> deviceGroups;
+
+    ScadaScenario(WorkloadContext context, ScadaClient scada) {
+        this.context = context;
+        this.scada = scada;
+        deviceGroups = Stream.of(context.targets().loadBreakingSwitches, context.targets().contendedStationSwitches)
+                .map(devices -> devices.stream()
+                        .filter(device -> scada.hasDevice(device.id()))
+                        .toList())
+                .filter(devices -> !devices.isEmpty())
+                .toList();
+    }
+
+    void operateRandomDevice() {
+        if (deviceGroups.isEmpty()) {
+            return;
+        }
+        Grid.Point device = context.pickElement(context.pickElement(deviceGroups));
+        operateDevice(device.id(), !device.isNormallyClosed());
+        Timing.sleepMs(context.random().nextInt(3_000));
+        operateDevice(device.id(), device.isNormallyClosed());
+    }
+
+    private void operateDevice(String device, boolean isClose) {
+        Random random = context.random();
+        for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+            ScadaCommand select = scada.sendCommand("SELECT", device, isClose);
+            if (select.hasNegativeConfirmation() && random.nextInt(4) > 0) {
+                return;
+            }
+            Timing.sleepMs(random.nextInt(1_000));
+            if (random.nextInt(10) == 0) {
+                scada.sendCommand("DESELECT", device, isClose);
+            }
+            scada.sendCommand("EXECUTE", device, isClose);
+        }
+    }
+}
