@@ -42,7 +42,7 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
         if (!outstation.getSettings().usesSingleActiveConnection()) {
             return new ConnectionListener() {};
         }
-        boolean isProxied = !ScadaProxy.listProxyAddresses(outstation).isEmpty();
+        boolean isProxied = !outstation.listProxyAddresses().isEmpty();
         ActivationAgent agent = new ActivationAgent(loop, activationClient, outstation.listStationIds(), isProxied);
         if (!isProxied) {
             return agent;

@@ -51,6 +51,7 @@ final class Iec104Wiring {
         Iterator<Integer> remainingPorts = ports.iterator();
         Map<String, List<ObjectNode>> stationsByGateway = new HashMap<>();
         List<HostedStation> converted = new ArrayList<>();
+        Map<JsonNode, HostedStation> firstStationByAddress = new HashMap<>();
         ExternalStations external = options.external();
         for (HostedStation station : stations) {
             ObjectNode settings = external == null ? null : external.findStation(station.id());
@@ -77,7 +78,10 @@ final class Iec104Wiring {
                 continue;
             }
             completeSettings(station.id(), settings, options);
-            for (var gateway : station.gateways()) {
+            // Stations on one address share a connection, and so need the same gateways.
+            for (var gateway : firstStationByAddress
+                    .computeIfAbsent(settings.path("address"), address -> station)
+                    .gateways()) {
                 stationsByGateway
                         .computeIfAbsent(gateway.id(), id -> new ArrayList<>())
                         .add(settings.deepCopy());

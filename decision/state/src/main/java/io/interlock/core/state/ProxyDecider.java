@@ -1,6 +1,7 @@
 package io.interlock.core.state;
 
 import io.interlock.core.api.Receipt;
+import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.Submission;
@@ -25,6 +26,18 @@ final class ProxyDecider {
         this.context = context;
         this.user = user;
         state = context.state();
+    }
+
+    /** An account that names no person may command, but gives none of the signatures that need one. */
+    static void requirePermittedRequest(InterlockState state, User user, Request request) {
+        boolean isCommand = request instanceof Request.ProxyCommand
+                || request instanceof Request.Dispatch
+                || request instanceof Request.CancelPermit
+                || (request instanceof Request.Command command && command.overrideId() == null);
+        if (!isCommand && state.getSupervision().isProxyUser(user.name())) {
+            throw RejectedException.createForbidden("User '" + user.name()
+                    + "' is the account of a SCADA proxy, which may only request, dispatch and cancel permits");
+        }
     }
 
     EntryContent.Answer decideCommand(Request.ProxyCommand request) {

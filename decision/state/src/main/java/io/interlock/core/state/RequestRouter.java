@@ -23,6 +23,7 @@ final class RequestRouter {
         if (user == null || user.disabled()) {
             throw RejectedException.createForbidden("User '" + submission.user() + "' has no enabled account");
         }
+        ProxyDecider.requirePermittedRequest(context.state(), user, submission.request());
         String requestId = submission.request().requestId();
         if (requestId != null) {
             DecisionContext.validateText("requestId", requestId, DecisionContext.MAX_NAME_LENGTH);

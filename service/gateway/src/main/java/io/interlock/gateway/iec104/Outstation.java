@@ -57,6 +57,13 @@ public record Outstation(List<ConfiguredStation> stations, LinkParameters defaul
         return requireNonNullElse(getSettings().link(), defaultLink);
     }
 
+    public List<String> listProxyAddresses() {
+        return stations.stream()
+                .flatMap(station -> Stream.ofNullable(station.settings().proxyAddress()))
+                .distinct()
+                .toList();
+    }
+
     public List<String> listStationIds() {
         return stations.stream().map(ConfiguredStation::getId).toList();
     }

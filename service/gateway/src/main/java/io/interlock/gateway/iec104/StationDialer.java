@@ -24,7 +24,11 @@ final class StationDialer implements Cancellable {
     private static final long MIN_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1100);
 
+    /** After this long without a catalog, a SCADA proxy gets its connection anyway, to relay monitoring data. */
+    private static final long PROXY_CATALOG_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
     private final DriverContext context;
+    private final long startNs;
     private final EventLoop loop;
     private final Iec104Driver driver;
     private final Outstation outstation;
@@ -39,6 +43,7 @@ final class StationDialer implements Cancellable {
     StationDialer(DriverContext context, EventLoop loop, Iec104Driver driver, Outstation outstation, Network network) {
         this.context = context;
         this.loop = loop;
+        startNs = loop.getMonotonicTimeNs();
         this.driver = driver;
         this.outstation = outstation;
         this.network = network;
@@ -105,7 +110,9 @@ final class StationDialer implements Cancellable {
                 connection.close("the attempt was abandoned");
                 return;
             }
-            if (!hasCatalog()) {
+            if (!hasCatalog()
+                    && (outstation.listProxyAddresses().isEmpty()
+                            || loop.getMonotonicTimeNs() - startNs < PROXY_CATALOG_TIMEOUT_NS)) {
                 idleConnection = connection;
                 timeout = loop.schedule(driver.interrogationIntervalNs(), () -> onOpen(connection));
                 return;

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,15 +83,8 @@ public final class ScadaProxy implements ConnectionListener {
                 outstation.stations().stream()
                         .allMatch(station -> station.settings().isShadow()),
                 () -> requestIdPrefix + requestCount.incrementAndGet());
-        listProxyAddresses(outstation).forEach(address -> buffersByAddress.put(address, new EventBuffer()));
+        outstation.listProxyAddresses().forEach(address -> buffersByAddress.put(address, new EventBuffer()));
         activation.setHandoverListener(this::discardEvents);
-    }
-
-    public static List<String> listProxyAddresses(Outstation outstation) {
-        return outstation.stations().stream()
-                .flatMap(station -> Stream.ofNullable(station.settings().proxyAddress()))
-                .distinct()
-                .toList();
     }
 
     /** Binds the proxy addresses, until the results are cancelled. */

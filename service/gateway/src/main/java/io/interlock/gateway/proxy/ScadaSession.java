@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** One admitted SCADA connection. It decides for each request whether it is checked, relayed or rejected. */
 final class ScadaSession {
     private static final long TIMER_INTERVAL_NS = MILLISECONDS.toNanos(100);
-    private static final int MAX_COMMANDS_PER_SECOND = 20;
-    private static final int MAX_COMMAND_BURST = 200;
+    private static final int MAX_COMMANDS_PER_SECOND = 200;
+    private static final int MAX_COMMAND_BURST = 2_000;
 
     /** A frame that acknowledges data is not counted, because the outstation sets the rate of those. */
-    private static final int MAX_FRAMES_PER_SECOND = 200;
+    private static final int MAX_FRAMES_PER_SECOND = 1_000;
 
-    private static final int MAX_FRAME_BURST = 2_000;
+    private static final int MAX_FRAME_BURST = 5_000;
 
     private final ScadaProxy.Context proxy;
     private final Connection connection;

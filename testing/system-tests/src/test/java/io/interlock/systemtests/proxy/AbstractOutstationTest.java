@@ -57,10 +57,8 @@ abstract class AbstractOutstationTest {
     void startGateways(String settings) throws IOException {
         group.addObserver(log);
         Files.writeString(directory.resolve("points.csv"), SingleMasterOutstation.POINT_LIST);
-        Map<String, String> replicas = group.getReplicas().stream()
-                .collect(Collectors.toMap(SimulatedReplica::getId, SimulatedReplica::getGatewayAddress));
         for (String id : List.of("g1", "g2")) {
-            Path file = Files.writeString(directory.resolve("iec104.json"), """
+            Files.writeString(directory.resolve(id + ".json"), """
                     {"pointList": "points.csv", "proxy": {"user": "%s", "allowedClients": ["%s"]},
                      "stations": [{"station": "A", "address": "%s", "requireVerified": false, %s}]}
                     """.formatted(
@@ -68,17 +66,29 @@ abstract class AbstractOutstationTest {
                             allowedClient,
                             RTU_ADDRESS,
                             settings.replace("GATEWAY", id).replace('\'', '"')));
-            SimulatedProcess process = world.startProcess(id);
-            gateways.put(id, process);
-            Gateway.start(
-                    new GatewayConfiguration(
-                            id, directory, id + ":1", replicas, null, Json.read(file, Iec104Configuration.class), null),
-                    process,
-                    process.createNetwork(new Identity(Identity.Role.GATEWAY, id)),
-                    world.createRandom());
+            startGateway(id);
         }
         group.waitUntil("a ready cluster", group::areAllReady);
         waitForBothLinks();
+    }
+
+    void startGateway(String id) {
+        Map<String, String> replicas = group.getReplicas().stream()
+                .collect(Collectors.toMap(SimulatedReplica::getId, SimulatedReplica::getGatewayAddress));
+        SimulatedProcess process = world.startProcess(id);
+        gateways.put(id, process);
+        Gateway.start(
+                new GatewayConfiguration(
+                        id,
+                        directory,
+                        id + ":1",
+                        replicas,
+                        null,
+                        Json.read(directory.resolve(id + ".json"), Iec104Configuration.class),
+                        null),
+                process,
+                process.createNetwork(new Identity(Identity.Role.GATEWAY, id)),
+                world.createRandom());
     }
 
     void waitForBothLinks() {

@@ -127,6 +127,9 @@ class ProxyInteroperabilityTest implements ConnectionEventListener {
     @Override
     public void connectionClosed(IOException cause) {}
 
+    @Override
+    public void dataTransferStateChanged(boolean isStopped) {}
+
     private Path writeConfiguration(String station, String address) throws IOException {
         Files.writeString(directory.resolve("rtu.csv"), SingleMasterOutstation.POINT_LIST);
         Path file = directory.resolve("iec104.json");

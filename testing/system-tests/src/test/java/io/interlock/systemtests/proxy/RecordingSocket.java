@@ -1,5 +1,6 @@
 package io.interlock.systemtests.proxy;
 
+import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import javax.net.SocketFactory;
 /** A client socket that records both directions in the input format of {@code text2pcap -D}. */
 final class RecordingSocket extends Socket {
     private final StringBuffer dump = new StringBuffer();
+    private InputStream input;
 
     String getDump() {
         return dump.toString();
@@ -20,6 +22,14 @@ final class RecordingSocket extends Socket {
 
     @Override
     public InputStream getInputStream() throws IOException {
+        if (input == null) {
+            // The buffer turns reads of single bytes into reads of whole segments.
+            input = new BufferedInputStream(createRecordingInput());
+        }
+        return input;
+    }
+
+    private InputStream createRecordingInput() throws IOException {
         return new FilterInputStream(super.getInputStream()) {
             @Override
             public int read(byte[] bytes, int offset, int length) throws IOException {

@@ -1,6 +1,8 @@
 package io.interlock.systemtests.proxy;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
@@ -149,6 +151,38 @@ class ScadaProxyTest extends AbstractOutstationTest {
     }
 
     @Test
+    void proxyAccountCannotOverride() throws IOException {
+        startProxy("");
+        assertRefused(SELECT_FEEDER_OPEN, ReasonCode.LOAD_INTERRUPTION);
+        Request request =
+                new Request.RequestOverride("request", getLastDecision().decisionId(), "fire");
+        var override = (RuleOverride) submitRequest("alice", request);
+        for (Request signature : List.of(request, new Request.ApproveOverride("approval", override.id()))) {
+            assertThatThrownBy(() -> submitRequest(PROXY_USER, signature))
+                    .hasMessageContaining("account of a SCADA proxy");
+        }
+    }
+
+    @Test
+    void gatewayThatStartsWithoutAQuorumRelaysMonitoringData() throws IOException {
+        startProxy(", 'directExecute': true");
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        gateways.values().forEach(SimulatedProcess::kill);
+        startGateway("g1");
+        runForMs(12_000);
+        scada = connectMaster("g1");
+        assertThat(sendRequest(INTERROGATION)).containsExactly(CONFIRMED, TERMINATED);
+        assertThat(sendRequest(EXECUTE_CLOSE)).containsExactly(REFUSED);
+        assertRelaysEvents(scada, 10);
+
+        group.getReplicas().forEach(SimulatedReplica::start);
+        runForMs(10_000);
+        assertThat(outstation.requests).isEmpty();
+        scada = connectMaster("g1");
+        closeBreaker();
+    }
+
+    @Test
     void withoutAQuorumCommandsAreRefusedForGoodAndMonitoringContinues() throws IOException {
         startProxy("");
         sendRequest(SELECT_CLOSE);
@@ -193,6 +227,10 @@ class ScadaProxyTest extends AbstractOutstationTest {
         assertThat(connectMaster(standby).isClosed).isTrue();
         runForMs(30_000);
         assertRelaysEvents(connectMaster(standby), 10);
+
+        group.getReplicas().forEach(SimulatedReplica::start);
+        runForMs(10_000);
+        assertThat(getLink().activeGateway()).isEqualTo(standby);
         assertThat(outstation.starts).hasSize(3);
     }
 
@@ -274,9 +312,12 @@ class ScadaProxyTest extends AbstractOutstationTest {
             case "slow" -> faulty.connection.setReading(false);
             case "malformed" -> faulty.sendAsdu("2e01");
             default ->
-                IntStream.range(0, 1_300)
-                        .forEach(index -> Stream.of(INTERROGATION, TAP_COMMAND, SELECT_FEEDER_OPEN)
-                                .forEach(faulty::sendAsdu));
+                scadaProcess.schedulePeriodically(MILLISECONDS.toNanos(1), () -> {
+                    if (faulty.isStarted() && faulty.link.isWindowOpen()) {
+                        Stream.of(INTERROGATION, TAP_COMMAND, SELECT_FEEDER_OPEN)
+                                .forEach(faulty::sendAsdu);
+                    }
+                });
         }
         closeBreaker();
         assertRelaysEvents(scada, 1_000);

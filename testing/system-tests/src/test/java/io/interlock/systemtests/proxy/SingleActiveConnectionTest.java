@@ -74,8 +74,8 @@ class SingleActiveConnectionTest extends AbstractOutstationTest {
         assertThat(getLink().activeGateway()).isNull();
 
         String alarmId = findAlarm().id();
-        submitRequest("alice", new Request.ClearAlarm("clear", alarmId, "the other master is disconnected", null));
-        submitRequest("bob", new Request.ClearAlarm("clear", alarmId, "confirmed", null));
+        submitRequest("alice", new Request.ClearAlarm("first", alarmId, "the other master is disconnected", null));
+        submitRequest("bob", new Request.ClearAlarm("second", alarmId, "confirmed", null));
         waitForBothLinks();
         assertThat(outstation.starts).hasSize(3);
     }

@@ -41,7 +41,8 @@ public final class StationsCommand extends ClientCommand {
                         .addColumn("STATION", StationLink::station)
                         .addColumn("STATUS", StationLink::status)
                         .addColumn("AGE (MS)", StationLink::ageMs)
-                        .addColumn("GATEWAYS", StationLink::gateways));
+                        .addColumn("GATEWAYS", StationLink::gateways)
+                        .addColumn("ACTIVE", StationLink::activeGateway));
     }
 
     private static Stream<String> formatStation(StationColoring station) {
