@@ -9,15 +9,17 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.SocketFactory;
 
 /** A client socket that records both directions in the input format of {@code text2pcap -D}. */
 final class RecordingSocket extends Socket {
-    private final StringBuffer dump = new StringBuffer();
+    private final List<String> lines = new CopyOnWriteArrayList<>();
     private InputStream input;
 
     String getDump() {
-        return dump.toString();
+        return String.join("", lines);
     }
 
     @Override
@@ -83,7 +85,7 @@ final class RecordingSocket extends Socket {
 
     private void recordSegment(String direction, byte[] bytes, int offset, int length) {
         if (length > 0) {
-            dump.append(direction + " 000000 " + HexFormat.ofDelimiter(" ").formatHex(bytes, offset, offset + length)
+            lines.add(direction + " 000000 " + HexFormat.ofDelimiter(" ").formatHex(bytes, offset, offset + length)
                     + "\n");
         }
     }
