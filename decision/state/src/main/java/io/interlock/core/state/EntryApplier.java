@@ -56,7 +56,7 @@ final class EntryApplier {
             case EntryContent.Tick ignored -> {}
             case EntryContent.Upgrade upgrade -> {
                 state.formatLevel = upgrade.formatLevel();
-                state.getTables().permits().applyUpgrade(transaction);
+                state.getTables().applyUpgrade(transaction);
                 // Level 1 did not record which changes were applied after a proposal.
                 state.getProposedChanges().forEach(this::outdateProposal);
             }

@@ -26,15 +26,17 @@ public record StationReport(
      *
      * @param incarnation the cluster incarnation whose commands the station accepts; it has fenced all older ones
      * @param pendingDevices the devices with an accepted command that has not ended
-     * @param maxCommandDelayMs how long after its deadline the station may still accept a command; 0 if it enforces it
+     * @param maxCommandDelayMs how long after its deadline the station may still accept a command; null if unknown
      */
     public record Snapshot(
             List<PointReading> readings,
             long incarnation,
             List<String> pendingDevices,
-            @SinceLevel(value = 2, omittable = true) long maxCommandDelayMs) {
+
+            @SinceLevel(value = 2, omittable = true) @Nullable
+            Long maxCommandDelayMs) {
         public Snapshot(List<PointReading> readings, long incarnation, List<String> pendingDevices) {
-            this(readings, incarnation, pendingDevices, 0);
+            this(readings, incarnation, pendingDevices, 0L);
         }
     }
 

@@ -8,6 +8,7 @@ import io.interlock.core.model.SwitchKind;
 import io.interlock.core.telemetry.PointValue;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,22 +60,34 @@ public final class PhysicalGrid {
 
     /** Reports the true voltage class of each sensor whose value differs. */
     public static void updateSensors(TestInterlock interlock) {
+        updateSensors(interlock, interlock::changePoint);
+    }
+
+    static void updateSensors(TestInterlock interlock, BiConsumer<String, PointValue> changePoint) {
         GridModel model = interlock.getState().getModel();
         PhysicalGrid grid = new PhysicalGrid(model, findClosedSwitches(interlock), Scope.CONDUCTORS);
         for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
             PointValue value =
                     grid.sourceRoots.get(grid.findRoot(model.getNode1(sensor))) ? PointValue.LIVE : PointValue.DEAD;
             if (interlock.getFieldValue(model.getPoints().getId(sensor)) != value) {
-                interlock.changePoint(model.getPoints().getId(sensor), value);
+                changePoint.accept(model.getPoints().getId(sensor), value);
             }
         }
     }
 
     /** Returns the accident that executing {@code decision} now would cause, or null. */
     public static String findAccident(TestInterlock interlock, Decision decision) {
-        GridModel model = interlock.getState().getModel();
+        return findAccident(interlock.getState().getModel(), findClosedSwitches(interlock), decision);
+    }
+
+    static boolean isLive(GridModel model, BitSet closedSwitches, String node) {
+        PhysicalGrid grid = new PhysicalGrid(model, closedSwitches, Scope.CONDUCTORS);
+        return grid.sourceRoots.get(grid.findRoot(model.getNodes().requireIndex(node)));
+    }
+
+    static String findAccident(GridModel model, BitSet positions, Decision decision) {
         int device = model.getPoints().requireIndex(decision.device());
-        BitSet closedSwitches = findClosedSwitches(interlock);
+        BitSet closedSwitches = (BitSet) positions.clone();
         closedSwitches.clear(device);
         PhysicalGrid grid = new PhysicalGrid(model, closedSwitches, Scope.CONDUCTORS);
         boolean isClose = decision.action() == Action.CLOSE;
@@ -99,7 +112,7 @@ public final class PhysicalGrid {
                 : null;
     }
 
-    private static BitSet findClosedSwitches(TestInterlock interlock) {
+    static BitSet findClosedSwitches(TestInterlock interlock) {
         GridModel model = interlock.getState().getModel();
         BitSet closedSwitches = new BitSet();
         for (int device = 0; device < model.getSwitchCount(); device++) {

@@ -10,8 +10,11 @@ import io.interlock.core.api.Outcome;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.rules.Reason;
+import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** The network and the assertions that the state machine's tests share. */
@@ -55,6 +58,56 @@ final class StateFixtures {
                 .addDisconnector("b.Q9", "b.n1", "b.spur", OPEN)
                 .addLine("TIE", "a.t1", "b.t1")
                 .addLine("SPUR", "a.spur", "b.spur");
+    }
+
+    /**
+     * A double busbar, a ring of three stations and a spur. (x) is open, [x] is closed.
+     *
+     * <pre>
+     * GA - bus1 -[coupler]- bus2 -[a.ab]- ==== AB ==== -[b.ab]- b.bus - GB
+     *      | '-[Q1]- bay -(Q2)-'                                  '-[b.bc]- ==== BC ==== -[c.bc]- c.bus - D2
+     *      |          '-[feeder]- D1                                                              |  |
+     *      '-[a.ac]-[a.Q9]- ==== AC, earth (a.Q8) ==== -[c.Q9]-(c.ac)-----------------------------'  '-[B1]=(B2)- held
+     * </pre>
+     */
+    static TestInterlock createRing(int formatLevel) {
+        TestInterlock interlock = new TestInterlock(
+                new TestNetworkBuilder()
+                        .addSource("GA", "bus1")
+                        .addBreaker("coupler", "bus1", "bus2", CLOSED)
+                        .addDisconnector("Q1", "bus1", "bay", CLOSED)
+                        .addDisconnector("Q2", "bus2", "bay", OPEN)
+                        .addBreaker("feeder", "bay", "a.load", CLOSED)
+                        .addLoad("D1", "a.load")
+                        .addBreaker("a.ab", "bus2", "ab1", CLOSED)
+                        .addBreaker("a.ac", "bus1", "a.n", CLOSED)
+                        .addDisconnector("a.Q9", "a.n", "ac1", CLOSED)
+                        .addEarthingSwitch("a.Q8", "ac1", OPEN)
+                        .selectStation("B")
+                        .addSource("GB", "b.bus")
+                        .addSynchroCheckBreaker("b.ab", "ab2", "b.bus", CLOSED)
+                        .addBreaker("b.bc", "b.bus", "bc1", CLOSED)
+                        .selectStation("C")
+                        .addBreaker("c.bc", "bc2", "c.bus", CLOSED)
+                        .addLoad("D2", "c.bus")
+                        .addDisconnector("c.Q9", "ac2", "c.n", CLOSED)
+                        .addBreaker("c.ac", "c.n", "c.bus", OPEN)
+                        .addBreaker("B1", "c.bus", "held", CLOSED)
+                        .addBreaker("B2", "c.bus", "held", OPEN)
+                        .addSensor("c.VT", "ac2")
+                        .addLine("AB", "ab1", "ab2")
+                        .addLine("BC", "bc1", "bc2")
+                        .addLine("AC", "ac1", "ac2")
+                        .buildDefinition(),
+                RuleModes.of(Map.of(
+                        ReasonCode.LOAD_INTERRUPTION,
+                        RuleMode.DO_NOT_CHECK,
+                        ReasonCode.NETWORK_SPLIT,
+                        RuleMode.DO_NOT_CHECK)),
+                formatLevel);
+        interlock.connectStations();
+        PhysicalGrid.updateSensors(interlock);
+        return interlock;
     }
 
     static TestInterlock createInterlock() {

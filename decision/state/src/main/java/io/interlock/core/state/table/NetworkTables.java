@@ -139,6 +139,11 @@ public record NetworkTables(
         stations.resetStreams(transaction);
     }
 
+    public void applyUpgrade(Transaction transaction) {
+        permits.applyUpgrade(transaction);
+        stations.applyUpgrade();
+    }
+
     /** Takes {@code sensor} out of service, or returns it to service if {@code outage} is null. */
     public void applyOutage(String sensor, @Nullable SensorOutage outage, Transaction transaction) {
         storeOutage(sensor, outage);

@@ -205,7 +205,7 @@ public final class PermitTable {
     }
 
     /** Gives the permits of format level 1 an operating window, and lets them retain the readings that are known now. */
-    public void applyUpgrade(Transaction transaction) {
+    void applyUpgrade(Transaction transaction) {
         getPermits().stream()
                 .filter(TrackedPermit::isAtOldestLevel)
                 .forEach(tracked -> storePermit(tracked.withCheckVersion(transaction.getVersion())));

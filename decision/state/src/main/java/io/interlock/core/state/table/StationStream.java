@@ -32,6 +32,8 @@ public record StationStream(
         @SinceLevel(2) @Nullable Long clockErrorMs,
         @SinceLevel(2) long maxCommandDelayMs,
         @SinceLevel(2) Map<String, String> problems) {
+    private static final long ASSUMED_COMMAND_DELAY_MS = 10_000;
+
     static final StationStream INITIAL =
             new StationStream(Coverage.NONE, 0, 0, 0, null, List.of(), List.of(), null, null, 0, Map.of());
 
@@ -111,6 +113,22 @@ public record StationStream(
                 activeGateway,
                 clockErrorMs,
                 maxCommandDelayMs,
+                problems);
+    }
+
+    /** Format level 1 does not report the command delay, so this assumes one and asks for a snapshot. */
+    StationStream applyUpgrade() {
+        return new StationStream(
+                isContiguous() ? Coverage.PARTIAL : coverage,
+                epoch,
+                sequence,
+                lastDataMs,
+                watermark,
+                gateways,
+                pendingDevices,
+                activeGateway,
+                clockErrorMs,
+                ASSUMED_COMMAND_DELAY_MS,
                 problems);
     }
 

@@ -7,6 +7,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.telemetry.StationReport.Watermark;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -197,6 +198,10 @@ public final class StationTable {
         for (int station = 0; station < streams.length; station++) {
             streams[station] = streams[station].addClockError(errorMs);
         }
+    }
+
+    void applyUpgrade() {
+        Arrays.setAll(streams, station -> streams[station].applyUpgrade());
     }
 
     /** Makes every station unknown until it sends a snapshot. */

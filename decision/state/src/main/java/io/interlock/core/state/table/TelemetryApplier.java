@@ -65,7 +65,9 @@ final class TelemetryApplier {
                 snapshot == null ? previous.pendingDevices() : findPendingDevices(snapshot, previous),
                 previous.activeGateway(),
                 computeClockErrorMs(report, previous),
-                snapshot == null ? previous.maxCommandDelayMs() : snapshot.maxCommandDelayMs(),
+                snapshot == null || snapshot.maxCommandDelayMs() == null
+                        ? previous.maxCommandDelayMs()
+                        : snapshot.maxCommandDelayMs(),
                 previous.problems());
         stations.setStream(station, stream, transaction);
         if (snapshot != null || report.watermark() != null) {

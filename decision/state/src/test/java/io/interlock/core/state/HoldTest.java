@@ -1,0 +1,78 @@
+package io.interlock.core.state;
+
+import static io.interlock.core.model.Action.CLOSE;
+import static io.interlock.core.model.Action.OPEN;
+import static io.interlock.core.state.StateFixtures.assertAccepted;
+import static io.interlock.core.state.StateFixtures.assertRefused;
+import static io.interlock.core.state.StateFixtures.assertRejected;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Rejection;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.telemetry.PointValue;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HoldTest {
+    /** G - bus =[B1]=(B2)= near ==== far -[U]- held */
+    @ParameterizedTest
+    @ValueSource(strings = {"known", "silent", "permit"})
+    void keepsALiveSectionSuppliedUnderADispatchedCloseWhateverIsUncertain(String remoteBreakerState) {
+        TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "bus")
+                .addBreaker("B1", "bus", "near", Position.CLOSED)
+                .addBreaker("B2", "bus", "near", Position.OPEN)
+                .selectStation("B")
+                .addBreaker("U", "far", "held", Position.CLOSED)
+                .addLine("L", "near", "far")
+                .buildDefinition());
+        addHold(interlock, "held");
+        assertAccepted(interlock.requestAndDispatch("B2", CLOSE));
+        if (remoteBreakerState.equals("silent")) {
+            interlock.advanceTime(3_000, "B");
+        } else if (remoteBreakerState.equals("permit")) {
+            assertAccepted(interlock.requestPermit("bob", "U", OPEN));
+        }
+        assertRefused(interlock.requestAndDispatch("B1", OPEN), ReasonCode.PERMIT_CONFLICT);
+    }
+
+    @Test
+    void protectsTheEarthsAndTheIsolationOfAnIsolatedSection() {
+        TestInterlock interlock = StateFixtures.createInterlock();
+        interlock.executeInField(interlock.requestAndDispatch("a.Q8", CLOSE));
+        Tag hold = addHold(interlock, "b.spur");
+        for (Decision decision : List.of(
+                interlock.requestAndDispatch("a.Q8", OPEN),
+                interlock.requestAndDispatch("a.Q9", CLOSE),
+                interlock.requestAndDispatch("b.Q9", CLOSE))) {
+            assertRefused(decision, ReasonCode.TAGGED);
+            assertThat(decision.reasons().getFirst().message()).contains(hold.id(), "carol", "tower 4");
+        }
+        interlock.submitRequest("carol", new Request.RemoveTag(null, hold.id()));
+        assertAccepted(interlock.requestAndDispatch("a.Q8", OPEN));
+    }
+
+    @Test
+    void rejectsAHoldWhileADispatchedCommandRemovesAnEarthOrIsolation() {
+        TestInterlock interlock = StateFixtures.createInterlock();
+        interlock.changePoint("a.Q8", PointValue.CLOSED);
+        Decision unearthing = interlock.requestAndDispatch("a.Q8", OPEN);
+        assertRejected(Rejection.Kind.CONFLICT, unearthing.permitId(), () -> addHold(interlock, "b.spur"));
+        interlock.executeInField(unearthing);
+        Decision closing = interlock.requestAndDispatch("b.Q9", CLOSE);
+        assertRejected(Rejection.Kind.CONFLICT, closing.permitId(), () -> addHold(interlock, "a.spur"));
+    }
+
+    private static Tag addHold(TestInterlock interlock, String node) {
+        return (Tag)
+                interlock.submitRequest("carol", new Request.AddTag(null, TagKind.HOLD, null, node, null, "tower 4"));
+    }
+}

@@ -1,0 +1,198 @@
+package io.interlock.core.state;
+
+import static io.interlock.core.model.Action.CLOSE;
+import static io.interlock.core.model.Action.OPEN;
+import static io.interlock.core.state.StateFixtures.assertAccepted;
+import static io.interlock.core.state.StateFixtures.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.format.FormatLevel;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.telemetry.StationReport;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Openings beside other commands, on {@link StateFixtures#createRing}. Closing c.ac needs b.ab, and moving Q2 the coupler. */
+class OpeningTest {
+    private TestInterlock interlock = StateFixtures.createRing(FormatLevel.NEWEST);
+
+    @Test
+    void judgesAnOpeningOnTheReadingsThatADispatchedCommandRetains() {
+        assertAccepted(interlock.requestAndDispatch("Q2", CLOSE));
+        assertAccepted(interlock.requestAndDispatch("B2", CLOSE));
+        addHold("held");
+        interlock.advanceSilently(3_000);
+        interlock.reloadFollower();
+        assertAccepted(requestOpening("feeder"));
+        assertAccepted(requestOpening("b.ab"));
+        assertRefused(requestOpening("coupler"), ReasonCode.PERMIT_CONFLICT);
+        assertRefused(requestOpening("B1"), ReasonCode.PERMIT_CONFLICT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OPEN", "INTERMEDIATE", "FAULTY", "UNCONFIRMED", "BAD_QUALITY"})
+    void discardsARetainedValueThatALateReportContradicts(PointValue value) {
+        assertAccepted(interlock.requestAndDispatch("Q2", CLOSE));
+        interlock.advanceSilently(3_000);
+        interlock.sendReports(
+                "g1",
+                interlock
+                        .createChangeReport("coupler", value, PointValue.CLOSED)
+                        .withWatermark(null));
+        assertThat(interlock.getReading("coupler")).isEqualTo(Reading.STALE);
+        assertThat(requestOpening("b.ab").outcome())
+                .isEqualTo(value == PointValue.BAD_QUALITY ? Outcome.PERMITTED : Outcome.REFUSED);
+    }
+
+    @Test
+    void retainsReadingsAcrossAModelUpdate() {
+        assertAccepted(interlock.requestAndDispatch("Q2", CLOSE));
+        interlock.advanceSilently(3_000);
+        ModelDefinition old = interlock.getState().getModel().getDefinition();
+        interlock.approveChange(interlock.proposeModel(new ModelDefinition(
+                old.format(),
+                old.stations(),
+                old.nodes(),
+                old.switches().reversed(),
+                old.lines(),
+                old.transformers(),
+                old.sources(),
+                old.loads(),
+                old.voltageSensors())));
+        assertAccepted(requestOpening("b.ab"));
+    }
+
+    @Test
+    void blocksAnOpeningOnlyUntilTheLastOperatingWindowEnds() {
+        assertAccepted(interlock.requestAndDispatch("c.ac", CLOSE));
+        Decision transfer = interlock.requestAndDispatch("Q2", CLOSE);
+        interlock.advanceSilently(3_000);
+        Reason reason = requestOpening("coupler").reasons().getFirst();
+        assertThat(reason.conflict().permitId()).isEqualTo(transfer.permitId());
+        assertThat(reason.message()).endsWith("The wait is at most 30 s.");
+        interlock.advanceSilently(reason.remainingWaitMs() - 1);
+        assertRefused(requestOpening("coupler"), ReasonCode.PERMIT_CONFLICT);
+        interlock.advanceSilently(1);
+        Decision opening = requestOpening("coupler");
+        assertAccepted(opening);
+        assertThat(opening.notes()).anyMatch(note -> note.contains(transfer.permitId()) && note.contains("in doubt"));
+    }
+
+    @Test
+    void extendsTheWindowByTheCommandDelayOfTheLink() {
+        StationReport report = interlock.createSnapshotReport("A");
+        interlock.sendReports(
+                "g1",
+                new StationReport(
+                        "A",
+                        report.epoch(),
+                        report.fromSequence(),
+                        report.toSequence(),
+                        new StationReport.Snapshot(report.snapshot().readings(), 1, List.of(), 8_000L),
+                        List.of(),
+                        List.of(),
+                        report.watermark()));
+        assertAccepted(interlock.requestAndDispatch("Q2", CLOSE));
+        assertThat(requestOpening("coupler").reasons().getFirst().remainingWaitMs())
+                .isBetween(40_000L, 41_000L);
+    }
+
+    @Test
+    void preemptsAnIssuedPermitOnlyIfTheConflictDependsOnAnUnknownReading() {
+        Decision closing = interlock.requestPermit("alice", "c.ac", CLOSE);
+        assertRefused(requestOpening("b.ab"), ReasonCode.PERMIT_CONFLICT);
+        interlock.advanceTime(3_000, "A");
+        Decision opening = requestOpening("b.ab");
+        assertThat(opening.preemptedPermits()).containsExactly(closing.permitId());
+        Permit preempted = interlock.findEndedPermit(closing.permitId());
+        assertThat(preempted.preemptedBy()).isEqualTo(new Permit.Preemption("bob", "b.ab", opening.decisionId()));
+        assertThat(preempted.detail()).contains("bob", "b.ab", "UNSYNCHRONIZED_PARALLEL");
+        assertRefused(interlock.dispatchPermit(closing), ReasonCode.PERMIT_PREEMPTED);
+    }
+
+    @Test
+    void preemptsNothingIfTheOpeningIsRefused() {
+        interlock.submitRequest("carol", new Request.AddTag(null, TagKind.DO_NOT_OPERATE, "b.ab", null, null, "test"));
+        Decision closing = interlock.requestPermit("alice", "c.ac", CLOSE);
+        interlock.advanceTime(3_000, "A");
+        assertRefused(requestOpening("b.ab"), ReasonCode.TAGGED);
+        assertThat(interlock.getPermitState(closing)).isEqualTo(PermitState.ISSUED);
+    }
+
+    @Test
+    void voidsAReservationThatCanNoLongerBeDispatched() {
+        Decision first = interlock.requestPermit("alice", "feeder", OPEN);
+        assertRefused(requestOpening("feeder"), ReasonCode.DEVICE_RESERVED);
+        interlock.advanceTime(3_000, "A");
+        assertThat(requestOpening("feeder").preemptedPermits()).containsExactly(first.permitId());
+    }
+
+    @Test
+    void refusesInsteadOfPreemptingUntilTheUpgrade() {
+        interlock = StateFixtures.createRing(FormatLevel.OLDEST);
+        Decision closing = interlock.requestPermit("alice", "c.ac", CLOSE);
+        interlock.advanceTime(3_000, "A");
+        assertRefused(requestOpening("b.ab"), ReasonCode.PERMIT_CONFLICT);
+        interlock.reloadFollower();
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+        assertThat(requestOpening("b.ab").preemptedPermits()).containsExactly(closing.permitId());
+    }
+
+    @Test
+    void endsTheWindowOfACommandFromBeforeTheUpgrade() {
+        interlock = StateFixtures.createRing(FormatLevel.OLDEST);
+        assertAccepted(interlock.requestAndDispatch("Q2", CLOSE));
+        interlock.startTerm(100);
+        interlock.advanceTime(45_000, "A");
+        assertRefused(requestOpening("coupler"), ReasonCode.PERMIT_CONFLICT);
+        interlock.reloadFollower();
+        interlock.getDecider().decideUpgrade(FormatLevel.NEWEST);
+        assertAccepted(requestOpening("coupler"));
+        assertThat(interlock
+                        .sendReports("g1", interlock.createChangeReport("b.bc", PointValue.OPEN))
+                        .snapshotRequests())
+                .contains("B");
+    }
+
+    @Test
+    void refusesToRemoveTheBypassOfADisconnectorInTravelUnlessOverridden() {
+        interlock.changePoint("Q2", PointValue.INTERMEDIATE);
+        Decision refusal = requestOpening("coupler");
+        assertRefused(refusal, ReasonCode.BYPASS_REMOVAL);
+        assertThat(refusal.reasons().getFirst().message()).contains("Q2");
+        RuleOverride override = (RuleOverride)
+                interlock.submitRequest("bob", new Request.RequestOverride(null, refusal.decisionId(), "fire"));
+        interlock.submitRequest("carol", new Request.ApproveOverride(null, override.id()));
+        assertAccepted(interlock.requestPermit("bob", "coupler", OPEN, override.id()));
+    }
+
+    @Test
+    void warnsOfABypassRemovalThatDependsOnAnUnknownReading() {
+        interlock.changePoint("Q2", PointValue.INTERMEDIATE);
+        interlock.changePoint("Q1", PointValue.BAD_QUALITY);
+        Decision opening = requestOpening("coupler");
+        assertAccepted(opening);
+        assertThat(opening.notes()).singleElement().asString().contains("Warning", "Q2");
+    }
+
+    private Decision requestOpening(String device) {
+        return interlock.requestPermit("bob", device, OPEN);
+    }
+
+    private void addHold(String node) {
+        interlock.submitRequest("carol", new Request.AddTag(null, TagKind.HOLD, null, node, null, "crew"));
+    }
+}

@@ -1,0 +1,103 @@
+package io.interlock.benchmarks.state;
+
+import io.interlock.core.api.EncodedModel;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.Role;
+import io.interlock.core.api.Submission;
+import io.interlock.core.api.User;
+import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.Position;
+import io.interlock.core.state.ArchiveLookup;
+import io.interlock.core.state.Decider;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.ModelCache;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.telemetry.TelemetryBatch;
+import io.interlock.physics.PhysicalGrid;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** A leader's state machine without replication, whose stations report their normal positions. */
+public final class InProcessLeader {
+    private final InterlockState state;
+    private final Decider decider;
+    private final List<String> stations;
+    private long nowMs;
+
+    /** The users "first" and "second" have all roles. */
+    public InProcessLeader(EncodedModel model, ModelCache models) {
+        state = new InterlockState(models);
+        decider = new Decider(state, 1, ArchiveLookup.EMPTY, (entry, effects) -> {});
+        decider.startTerm(0, 0, new EntryContent.NewTerm(false, 0));
+        decider.decideBootstrap(new EntryContent.Bootstrap(
+                1, model, RuleModes.DEFAULTS, List.of(createAccount("first"), createAccount("second"))));
+        GridModel grid = state.getModel();
+        PhysicalGrid field = new PhysicalGrid(
+                grid.getDefinition(), device -> grid.getSwitch(device).normalPosition() == Position.CLOSED);
+        stations = grid.getDefinition().stations().stream()
+                .map(ModelDefinition.Station::id)
+                .toList();
+        decider.decideTelemetry(new TelemetryBatch(
+                "g1",
+                stations.stream()
+                        .map(station -> createSnapshotReport(station, field))
+                        .toList(),
+                stations,
+                List.of(),
+                true));
+        advanceTime(1, station -> true);
+    }
+
+    public InterlockState getState() {
+        return state;
+    }
+
+    public Decider getDecider() {
+        return decider;
+    }
+
+    public Resource submitRequest(String user, Request request) {
+        return decider.decideRequest(new Submission(user, request)).reply();
+    }
+
+    /** Advances log time, and then sends a watermark for each station that {@code isReporting}. */
+    public void advanceTime(long durationMs, Predicate<String> isReporting) {
+        nowMs += durationMs;
+        decider.advanceTime(nowMs, nowMs);
+        StationReport.Watermark watermark = new StationReport.Watermark(1, nowMs, nowMs);
+        List<StationReport> reports = stations.stream()
+                .filter(isReporting)
+                .map(station -> new StationReport(station, 1, 0, 0, null, List.of(), List.of(), watermark))
+                .toList();
+        decider.decideTelemetry(new TelemetryBatch("g1", reports, List.of(), List.of(), false));
+    }
+
+    private StationReport createSnapshotReport(String station, PhysicalGrid field) {
+        GridModel model = state.getModel();
+        List<StationReport.PointReading> readings = model.getStationPoints(
+                        model.getStations().requireIndex(station))
+                .intStream()
+                .mapToObj(point ->
+                        new StationReport.PointReading(model.getPoints().getId(point), readValue(point, field)))
+                .toList();
+        return new StationReport(
+                station, 1, 0, 0, new StationReport.Snapshot(readings, 1, List.of()), List.of(), List.of(), null);
+    }
+
+    private PointValue readValue(int point, PhysicalGrid field) {
+        GridModel model = state.getModel();
+        if (model.isSwitch(point)) {
+            return field.isClosed(point) ? PointValue.CLOSED : PointValue.OPEN;
+        }
+        return field.isLive(model.getNodes().getId(model.getNode1(point))) ? PointValue.LIVE : PointValue.DEAD;
+    }
+
+    private static EntryContent.Account createAccount(String name) {
+        return new EntryContent.Account(new User(name, List.of(Role.values()), true, List.of(), false), List.of());
+    }
+}
