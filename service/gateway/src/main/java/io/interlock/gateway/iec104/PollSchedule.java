@@ -33,7 +33,8 @@ final class PollSchedule {
     /** The last time at which a poll that takes as long as the previous one keeps the readings fresh. */
     private long latestTimeNs;
 
-    private boolean isUrgent;
+    private @Nullable Long answeredSendTimeNs;
+private boolean isUrgent;
     private int slowReplyCount;
 
     PollSchedule(RequestSender sender, RandomGenerator random, long intervalNs, long nowNs) {
@@ -55,7 +56,10 @@ final class PollSchedule {
                 && (!isSelectOutstanding || nowNs - latestTimeNs >= 0);
     }
 
-    void requestEarlyPoll() {
+    /** Returns true if an earlier poll has completed, and its readings are about to expire or have expired. */
+boolean isNearlyStale(long nowNs) { return answeredSendTimeNs != null && nowNs - answeredSendTimeNs > MAX_AGE_NS - AGE_MARGIN_NS; }
+
+void requestEarlyPoll() {
         isUrgent = true;
     }
 
@@ -68,6 +72,7 @@ final class PollSchedule {
 
     void recordReply(long nowNs) {
         long durationNs = nowNs - sendTimeNs;
+answeredSendTimeNs = sendTimeNs;
         latestTimeNs = sendTimeNs + Math.min(MAX_DEFERRED_INTERVAL_NS, MAX_AGE_NS - AGE_MARGIN_NS - durationNs);
         slowReplyCount = durationNs > getMaxReplyDurationNs() ? slowReplyCount + 1 : 0;
         sender.scheduleTimer((isUrgent ? earliestTimeNs : dueTimeNs) - nowNs);

@@ -44,6 +44,7 @@ final class Poller {
     private @Nullable Asdu waitingRelayedRequest;
     private boolean isRelayed;
     private boolean isDiscarded;
+private boolean isPublished;
     private @Nullable String rejection;
     private long lastResponseNs;
     private long lastCompletionNs;
@@ -79,12 +80,12 @@ final class Poller {
 
     /** Ends a poll that waits for nothing more, and starts one that is due. Call it after each frame and timer. */
     void advancePoll(boolean isSelectOutstanding, long nowNs) {
-        if (phase == Phase.CONFIRMED
-                && !settings.expectsInterrogationTermination()
-                && (nowNs - lastResponseNs > END_OF_REPLY_TIMEOUT_NS
-                        || objectsByAddress.values().stream().noneMatch(MonitoredObject::isAwaitingReply))) {
-            endReply(nowNs);
-        }
+        if (phase == Phase.CONFIRMED && !settings.expectsInterrogationTermination()) {
+if (nowNs - lastResponseNs > END_OF_REPLY_TIMEOUT_NS || hasAllObjects()) { endReply(nowNs); }
+} else if (phase == Phase.CONFIRMED && schedule.isNearlyStale(nowNs) && hasAllObjects()) {
+// The termination takes another 50 ms at 9.6 kbit/s.
+publishReply();
+}
         if (phase == Phase.READING && reader.advanceReads(nowNs)) {
             completePoll(nowNs);
         }
@@ -230,7 +231,7 @@ final class Poller {
                 waitingRelayedRequest, Asdu.createInterrogation(commonAddress, settings.getInterrogationQualifier()));
         waitingRelayedRequest = null;
         qualifier = request.objects().getFirst().value();
-        isDiscarded = false;
+        isDiscarded = false; isPublished = false;
         objectsByAddress.values().forEach(MonitoredObject::startPoll);
         schedule.recordRequest(nowNs);
         sender.sendAsdu(request);
@@ -265,8 +266,13 @@ final class Poller {
         rejection = null;
         lastCompletionNs = nowNs;
         schedule.recordReply(nowNs);
-        if (!isDiscarded) {
-            objectsByAddress.values().forEach(MonitoredObject::finishPoll);
+        publishReply();
+}
+
+private boolean hasAllObjects() { return objectsByAddress.values().stream().noneMatch(MonitoredObject::isAwaitingReply); }
+
+private void publishReply() {
+if (!isDiscarded && !isPublished) { isPublished = true; objectsByAddress.values().forEach(MonitoredObject::finishPoll);
             completionListener.accept(schedule.getSendTimeNs());
         }
     }

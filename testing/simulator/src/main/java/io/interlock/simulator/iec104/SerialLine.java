@@ -8,10 +8,10 @@ import io.interlock.transport.EventLoop;
 final class SerialLine {
     private static final int BITS_PER_SECOND = 9600;
 
-    /** The IP and TCP headers, and the start and length octets. */
+    /** The IP and TCP headers, and the start and length octets. The simulator's own TLS is not counted. */
     private static final int HEADER_BYTES = 42;
 
-    private static final int TLS_RECORD_BYTES = 22;
+    
 
     private final EventLoop loop;
     private long idleAtNs;
@@ -24,7 +24,7 @@ final class SerialLine {
     /** Runs {@code delivery} when {@code frame} and all earlier ones have been transmitted. */
     void transmitFrame(byte[] frame, Runnable delivery) {
         long nowNs = loop.getMonotonicTimeNs();
-        long bitCount = (long) Byte.SIZE * (frame.length + HEADER_BYTES + TLS_RECORD_BYTES);
+        long bitCount = (long) Byte.SIZE * (frame.length + HEADER_BYTES );
         idleAtNs = Math.max(idleAtNs, nowNs) + SECONDS.toNanos(bitCount) / BITS_PER_SECOND;
         loop.schedule(idleAtNs - nowNs, delivery);
     }
