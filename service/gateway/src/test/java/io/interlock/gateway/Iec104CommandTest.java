@@ -2,10 +2,12 @@ package io.interlock.gateway;
 
 import static io.interlock.core.telemetry.CommandStatus.ACKNOWLEDGED;
 import static io.interlock.core.telemetry.CommandStatus.NOT_EXECUTED;
+import static io.interlock.iec104.asdu.InformationObject.DOUBLE_OFF;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.model.Action;
+import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
@@ -80,6 +82,18 @@ class Iec104CommandTest extends AbstractIec104Test {
         runForMs(30_000);
 
         assertThat(leader.getCommandStatuses("A")).endsWith(ACKNOWLEDGED).doesNotContain(NOT_EXECUTED);
+    }
+
+    @Test
+    void doesNotFailACloseThatTrippedBetweenTwoPolls() {
+        causeFailure(LateFailure.REJECTED_EXECUTE);
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_OFF);
+        runForMs(35_000);
+
+        assertThat(leader.getCommandStatuses("A"))
+                .endsWith(CommandStatus.UNKNOWN)
+                .doesNotContain(NOT_EXECUTED);
     }
 
     @Test

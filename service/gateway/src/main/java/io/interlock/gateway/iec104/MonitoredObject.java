@@ -1,6 +1,8 @@
 package io.interlock.gateway.iec104;
 
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
 
 import io.interlock.gateway.stream.RawValue;
 import io.interlock.iec104.asdu.AsduType;
@@ -30,6 +32,8 @@ final class MonitoredObject {
     private boolean hasDataSincePoll;
     private boolean isAwaitingReply;
     private boolean isMissing;
+    private int openReportCount;
+    private int closedReportCount;
     private @Nullable AsduType unexpectedType;
 
     MonitoredObject(
@@ -57,6 +61,11 @@ final class MonitoredObject {
 
     boolean isAwaitingReply() {
         return isAwaitingReply;
+    }
+
+    /** Returns how often a switch has reported the position outside a reply, whether or not a reply confirmed it. */
+    int getReportCount(boolean isClosed) {
+        return isClosed ? closedReportCount : openReportCount;
     }
 
     int decodeValue(AsduType type, InformationObject object) {
@@ -101,6 +110,8 @@ final class MonitoredObject {
 
     /** Applies a value of unknown age, and returns true if a poll should follow at once. */
     boolean applyUndatedValue(int value) {
+        openReportCount += value == SWITCH_STATE_OPEN_VALUE ? 1 : 0;
+        closedReportCount += value == SWITCH_STATE_CLOSED_VALUE ? 1 : 0;
         dataSincePoll = hasDataSincePoll ? mergeValues(dataSincePoll, value) : value;
         hasDataSincePoll = true;
         if (isEquivalent(value, rawValue)) {

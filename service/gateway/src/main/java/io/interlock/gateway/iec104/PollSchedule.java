@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.interlock.core.api.StationLink;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when one common address is polled, and explains a cycle that is too slow to stay fresh. */
 final class PollSchedule {
@@ -34,7 +35,7 @@ final class PollSchedule {
     private long latestTimeNs;
 
     private @Nullable Long answeredSendTimeNs;
-private boolean isUrgent;
+    private boolean isUrgent;
     private int slowReplyCount;
 
     PollSchedule(RequestSender sender, RandomGenerator random, long intervalNs, long nowNs) {
@@ -57,9 +58,11 @@ private boolean isUrgent;
     }
 
     /** Returns true if an earlier poll has completed, and its readings are about to expire or have expired. */
-boolean isNearlyStale(long nowNs) { return answeredSendTimeNs != null && nowNs - answeredSendTimeNs > MAX_AGE_NS - AGE_MARGIN_NS; }
+    boolean isNearlyStale(long nowNs) {
+        return answeredSendTimeNs != null && nowNs - answeredSendTimeNs > MAX_AGE_NS - AGE_MARGIN_NS;
+    }
 
-void requestEarlyPoll() {
+    void requestEarlyPoll() {
         isUrgent = true;
     }
 
@@ -72,7 +75,7 @@ void requestEarlyPoll() {
 
     void recordReply(long nowNs) {
         long durationNs = nowNs - sendTimeNs;
-answeredSendTimeNs = sendTimeNs;
+        answeredSendTimeNs = sendTimeNs;
         latestTimeNs = sendTimeNs + Math.min(MAX_DEFERRED_INTERVAL_NS, MAX_AGE_NS - AGE_MARGIN_NS - durationNs);
         slowReplyCount = durationNs > getMaxReplyDurationNs() ? slowReplyCount + 1 : 0;
         sender.scheduleTimer((isUrgent ? earliestTimeNs : dueTimeNs) - nowNs);

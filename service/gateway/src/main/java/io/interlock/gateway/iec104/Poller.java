@@ -44,7 +44,7 @@ final class Poller {
     private @Nullable Asdu waitingRelayedRequest;
     private boolean isRelayed;
     private boolean isDiscarded;
-private boolean isPublished;
+    private boolean isPublished;
     private @Nullable String rejection;
     private long lastResponseNs;
     private long lastCompletionNs;
@@ -81,11 +81,13 @@ private boolean isPublished;
     /** Ends a poll that waits for nothing more, and starts one that is due. Call it after each frame and timer. */
     void advancePoll(boolean isSelectOutstanding, long nowNs) {
         if (phase == Phase.CONFIRMED && !settings.expectsInterrogationTermination()) {
-if (nowNs - lastResponseNs > END_OF_REPLY_TIMEOUT_NS || hasAllObjects()) { endReply(nowNs); }
-} else if (phase == Phase.CONFIRMED && schedule.isNearlyStale(nowNs) && hasAllObjects()) {
-// The termination takes another 50 ms at 9.6 kbit/s.
-publishReply();
-}
+            if (nowNs - lastResponseNs > END_OF_REPLY_TIMEOUT_NS || hasAllObjects()) {
+                endReply(nowNs);
+            }
+        } else if (phase == Phase.CONFIRMED && schedule.isNearlyStale(nowNs) && hasAllObjects()) {
+            // The termination takes another 50 ms at 9.6 kbit/s.
+            publishReply();
+        }
         if (phase == Phase.READING && reader.advanceReads(nowNs)) {
             completePoll(nowNs);
         }
@@ -231,7 +233,8 @@ publishReply();
                 waitingRelayedRequest, Asdu.createInterrogation(commonAddress, settings.getInterrogationQualifier()));
         waitingRelayedRequest = null;
         qualifier = request.objects().getFirst().value();
-        isDiscarded = false; isPublished = false;
+        isDiscarded = false;
+        isPublished = false;
         objectsByAddress.values().forEach(MonitoredObject::startPoll);
         schedule.recordRequest(nowNs);
         sender.sendAsdu(request);
@@ -267,12 +270,16 @@ publishReply();
         lastCompletionNs = nowNs;
         schedule.recordReply(nowNs);
         publishReply();
-}
+    }
 
-private boolean hasAllObjects() { return objectsByAddress.values().stream().noneMatch(MonitoredObject::isAwaitingReply); }
+    private boolean hasAllObjects() {
+        return objectsByAddress.values().stream().noneMatch(MonitoredObject::isAwaitingReply);
+    }
 
-private void publishReply() {
-if (!isDiscarded && !isPublished) { isPublished = true; objectsByAddress.values().forEach(MonitoredObject::finishPoll);
+    private void publishReply() {
+        if (!isDiscarded && !isPublished) {
+            isPublished = true;
+            objectsByAddress.values().forEach(MonitoredObject::finishPoll);
             completionListener.accept(schedule.getSendTimeNs());
         }
     }

@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The readings of one station on one connection, and the stream that reports them. */
@@ -88,6 +90,16 @@ final class StationReadings {
 
     int getRawValue(String pointId) {
         return requireNonNull(pointsById.get(pointId)).getRawValue();
+    }
+
+    /** Returns a test for whether switch {@code pointId} has reported the position, however briefly, since this call. */
+    BooleanSupplier watchPosition(String pointId, boolean isClosed) {
+        List<MonitoredObject> contacts = requireNonNull(pointsById.get(pointId)).objects();
+        int[] counts = contacts.stream()
+                .mapToInt(contact -> contact.getReportCount(isClosed))
+                .toArray();
+        return () -> IntStream.range(0, counts.length)
+                .allMatch(index -> contacts.get(index).getReportCount(isClosed) != counts[index]);
     }
 
     void publishPoint(int index) {

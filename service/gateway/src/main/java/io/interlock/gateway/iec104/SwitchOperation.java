@@ -13,6 +13,7 @@ import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class SwitchOperation {
     private @Nullable Long receivedByMs;
 
     private @Nullable CommandStatus status;
+    private BooleanSupplier hasReportedTarget = () -> false;
     private boolean isPending;
     private String detail = "";
 
@@ -96,6 +98,7 @@ final class SwitchOperation {
     }
 
     void startHandshake(long nowMs) {
+        hasReportedTarget = station.watchPosition(command.device(), isClose());
         sendActivation(station.getSettings().usesDirectExecute() ? Phase.EXECUTING : Phase.SELECTING, nowMs);
     }
 
@@ -177,7 +180,7 @@ final class SwitchOperation {
         } else if (phase == Phase.EXECUTING && position == SWITCH_STATE_INTERMEDIATE_VALUE) {
             confirmExecute(nowMs);
         } else if (isOperatingTimeOver && phase == Phase.ABORTED && position == ValueDecoder.toPosition(!isClose())) {
-            rejectCommand(detail);
+            endInOriginalPosition();
         } else if (isOperatingTimeOver && isPending) {
             isPending = false;
             repeatStatus();
@@ -198,6 +201,19 @@ final class SwitchOperation {
         };
         return "the station rejected the " + (isSelect ? "select" : "execute") + ": "
                 + Cause.describeRejection(response.cause()) + "; if that persists, check " + settings;
+    }
+
+    /** A breaker that closes and trips between two polls has executed the command. */
+    private void endInOriginalPosition() {
+        if (hasReportedTarget.getAsBoolean()) {
+            phase = Phase.ENDED;
+            setStatus(
+                    CommandStatus.UNKNOWN,
+                    false,
+                    "an event showed the target position, which no poll confirmed, although " + detail);
+        } else {
+            rejectCommand(detail);
+        }
     }
 
     private void confirmExecute(long nowMs) {

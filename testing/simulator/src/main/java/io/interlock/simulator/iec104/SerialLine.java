@@ -11,8 +11,6 @@ final class SerialLine {
     /** The IP and TCP headers, and the start and length octets. The simulator's own TLS is not counted. */
     private static final int HEADER_BYTES = 42;
 
-    
-
     private final EventLoop loop;
     private long idleAtNs;
 
@@ -24,7 +22,7 @@ final class SerialLine {
     /** Runs {@code delivery} when {@code frame} and all earlier ones have been transmitted. */
     void transmitFrame(byte[] frame, Runnable delivery) {
         long nowNs = loop.getMonotonicTimeNs();
-        long bitCount = (long) Byte.SIZE * (frame.length + HEADER_BYTES );
+        long bitCount = (long) Byte.SIZE * (frame.length + HEADER_BYTES);
         idleAtNs = Math.max(idleAtNs, nowNs) + SECONDS.toNanos(bitCount) / BITS_PER_SECOND;
         loop.schedule(idleAtNs - nowNs, delivery);
     }

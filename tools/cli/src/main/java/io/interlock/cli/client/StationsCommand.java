@@ -8,6 +8,7 @@ import io.interlock.protocol.http.StationColoring;
 import io.interlock.protocol.http.StationSummary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -25,7 +26,12 @@ public final class StationsCommand extends ClientCommand {
                 .addColumn("ISLANDS", StationSummary::islands)
                 .addColumn("UNKNOWN POINTS", StationSummary::unknownPointCount)
                 .addColumn("UNSUPPLIED LOADS", StationSummary::unsuppliedLoadCount);
-        return printReply(Session::getOverview, overview -> table.formatRows(overview.stations()));
+        return printReply(
+                Session::getOverview,
+                overview -> Stream.concat(
+                        table.formatRows(overview.stations()),
+                        overview.stations().stream()
+                                .flatMap(station -> formatProblems(station.id(), station.linkProblems()))));
     }
 
     @Command(name = "show", description = "Show the readings and colors of a station.")
@@ -42,13 +48,19 @@ public final class StationsCommand extends ClientCommand {
                         .addColumn("STATUS", StationLink::status)
                         .addColumn("AGE (MS)", StationLink::ageMs)
                         .addColumn("GATEWAYS", StationLink::gateways)
-                        .addColumn("ACTIVE", StationLink::activeGateway));
+                        .addColumn("ACTIVE", StationLink::activeGateway)
+                        .addColumn(
+                                "PROBLEMS",
+                                link -> link.problems().values().stream()
+                                        .distinct()
+                                        .toList()));
     }
 
     private static Stream<String> formatStation(StationColoring station) {
         List<String> lines = new ArrayList<>();
         lines.add("Station %s is %s at version %d"
                 .formatted(station.station(), station.link().status(), station.networkVersion()));
+        formatProblems(station.station(), station.link().problems()).forEach(lines::add);
         lines.add("Readings:");
         station.readings().forEach((point, reading) -> lines.add("  %-18s %s".formatted(reading, point)));
         lines.add("Sections:");
@@ -56,5 +68,11 @@ public final class StationsCommand extends ClientCommand {
                 .forEach(
                         (section, color) -> lines.add("  %-18s %s".formatted(TextFormats.formatColor(color), section)));
         return lines.stream();
+    }
+
+    private static Stream<String> formatProblems(String station, Map<String, String> problemsByGateway) {
+        return problemsByGateway.entrySet().stream()
+                .map(problem ->
+                        "Station %s at gateway %s: %s".formatted(station, problem.getKey(), problem.getValue()));
     }
 }
