@@ -1,5 +1,6 @@
 package io.interlock.core.planning.outage;
 
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
@@ -10,6 +11,7 @@ import io.interlock.core.planning.Sequences;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.schedule.PlanNote;
 import io.interlock.core.study.NodeGraph;
+import io.interlock.core.study.Study;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -69,6 +71,7 @@ public final class IsolationPlanner {
 
     public boolean isolateEquipment() {
         return checkZone()
+                && checkIsolatedState()
                 && plan.tryWithOverrides(
                         PlanBuilder.OVERRIDABLE_RULES,
                         () -> plan.chooseCheapest(List.of(
@@ -93,6 +96,17 @@ public final class IsolationPlanner {
         return zone.size() <= MAX_ZONE_NODE_COUNT
                 || plan.reportObstacle("The smallest zone that can be isolated has %d nodes; the limit of a plan is %d."
                         .formatted(zone.size(), MAX_ZONE_NODE_COUNT));
+    }
+
+    /** Fails early if no sequence could help, as when only a breaker separates a load that can back-feed. */
+    private boolean checkIsolatedState() {
+        Study study = plan.getStudy();
+        int savepoint = study.createSavepoint();
+        graph.getBoundary(zone).forEach(isolator -> study.applyCommand(new Command(isolator, Action.OPEN, false)));
+        // An uncertain isolator is better explained by the refusal of its own step.
+        boolean isPossible = graph.getBoundary(zone).anyMatch(graph::mayConduct) || checkPortableEarth();
+        study.rollBack(savepoint);
+        return isPossible;
     }
 
     private boolean isolateZone(BooleanSupplier unloadZone) {
