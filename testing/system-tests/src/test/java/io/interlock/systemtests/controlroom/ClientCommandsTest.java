@@ -143,6 +143,24 @@ class ClientCommandsTest {
     }
 
     @Test
+    void restoresATrippedFeederAndClearsARefusal() throws IOException {
+        cluster.updateField("/devices/S3.33.F1.Q0", "{'position': 'OPEN'}");
+        waitUntil(() -> runCommand(0, "trips --station S3"), output -> output.contains("TRIPPED"));
+        assertThat(runCommand(0, "plan supply --load S3.F1")).contains("0 orders", "has tripped", "topology only");
+        runCommand(2, "trips release --justification patrolled");
+        runCommand(0, "trips release S3.33.F1.Q0 --justification patrolled");
+        Files.writeString(directory.resolve("supply.json"), runCommand(0, "plan supply --load S3.F1 --json"));
+        assertThat(runCommand(2, "schedule run @supply.json --order 2")).contains("no order 2");
+        assertThat(runCommand(0, "schedule run @supply.json --order 1")).contains("1. CLOSE S3.33.F1.Q0: COMPLETED");
+
+        assertThat(runCommand(1, "check open S1.132.L1.Q9")).contains("plan clear open S1.132.L1.Q9");
+        Files.writeString(directory.resolve("remedy.json"), runCommand(0, "plan clear open S1.132.L1.Q9 --json"));
+        assertThat(runCommand(0, "schedule run @remedy.json")).contains("2. OPEN S1.132.L1.Q9: COMPLETED");
+        Files.writeString(directory.resolve("reversal.json"), runCommand(0, "plan reverse @remedy.json --json"));
+        assertThat(runCommand(0, "schedule run @reversal.json")).contains("2. CLOSE S1.132.L1.Q0: COMPLETED");
+    }
+
+    @Test
     void runsAScheduleThroughAnOverride() throws IOException {
         Files.writeString(directory.resolve("feeder.csv"), "device,action\nS4.33.F1.Q0,open\nS4.33.F1.Q0,close\n");
         assertThat(runCommand(1, "schedule run @feeder.csv"))

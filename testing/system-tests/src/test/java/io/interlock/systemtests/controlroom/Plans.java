@@ -17,13 +17,15 @@ import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanRequest;
 import io.interlock.core.schedule.ScheduleStep;
 import io.interlock.core.state.log.PermitRecord.Delivery;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Requests plans for lines, and runs them in the field. */
 final class Plans {
-    private static int stepCount;
-    private static int retryCount;
+    private static final AtomicInteger STEP_COUNT = new AtomicInteger();
+    private static final AtomicInteger RETRY_COUNT = new AtomicInteger();
 
     private Plans() {}
 
@@ -39,17 +41,25 @@ final class Plans {
 
     static void runPlan(Session session, Plan plan) {
         assertThat(plan.steps()).as("%s", plan).isNotEmpty();
-        for (ScheduleStep step : plan.steps()) {
-            stepCount++;
+        runSteps(session, plan.steps(), 0);
+    }
+
+    /** Waits until exactly {@code silentCount} stations are not fresh. */
+    static void waitForLinks(Session session, int silentCount) {
+        waitUntil(
+                () -> session.listLinks().join(), links -> StationLink.countFresh(links) == links.size() - silentCount);
+    }
+
+    static void runSteps(Session session, List<ScheduleStep> steps, int silentCount) {
+        for (ScheduleStep step : steps) {
+            int stepCount = STEP_COUNT.incrementAndGet();
             for (Optional<Resource> failure = attemptStep(session, step);
                     failure.isPresent();
                     failure = attemptStep(session, step)) {
-                assertThat(++retryCount)
+                assertThat(RETRY_COUNT.incrementAndGet())
                         .as("retries in %d steps, the last after %s", stepCount, failure.get())
                         .isLessThanOrEqualTo(3 + stepCount / 100);
-                waitUntil(
-                        () -> session.listLinks().join(),
-                        links -> links.stream().allMatch(link -> link.status() == StationLink.Status.FRESH));
+                waitForLinks(session, silentCount);
             }
         }
     }

@@ -27,15 +27,13 @@ final class PlanTexts {
                                 plan.steps().size(),
                                 plan.overrides().isEmpty() ? "safe" : "possible only with overrides",
                                 plan.networkVersion())
-                : "No plan: " + plan.obstacle();
-        List<Reason> reasons = plan.reasons().stream()
-                .filter(reason -> !headline.endsWith(reason.message()))
-                .toList();
+                : "No plan:" + (plan.reasons().isEmpty() ? " " + plan.obstacle() : "");
         List<String> notes = plan.notes().stream()
                 .filter(note -> plan.reasons().stream().map(Reason::message).noneMatch(note::equals))
                 .toList();
         return Stream.concat(
-                TextFormats.formatVerdict(headline, reasons, notes), formatSteps(plan.steps(), plan.overrides()));
+                TextFormats.formatVerdict(headline, plan.reasons(), notes),
+                formatSteps(plan.steps(), plan.overrides()));
     }
 
     static String formatRemedyHint(Action action, String device) {

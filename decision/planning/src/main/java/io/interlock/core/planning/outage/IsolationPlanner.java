@@ -172,7 +172,8 @@ public final class IsolationPlanner {
                         .filter(graph::isOpen)
                         .flatMap(isolator -> equipment
                                 .findRingBreakers(graph.getOuterTerminal(isolator, zone))
-                                .intStream()));
+                                .intStream())
+                        .filter(breaker -> graph.getTerminals(breaker).noneMatch(zone::contains)));
     }
 
     private boolean checkPortableEarth() {

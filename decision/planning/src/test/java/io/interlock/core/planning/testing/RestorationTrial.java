@@ -2,6 +2,7 @@ package io.interlock.core.planning.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.planning.supply.SupplyPlanner;
@@ -24,6 +25,7 @@ public final class RestorationTrial {
 
     private final SimulatedGrid grid;
     private final long seed;
+    private final Storm storm;
 
     /** A load is missed if it is restorable but stays dead. {@code explanations} are the second plan's for those loads. */
     public record Result(
@@ -35,7 +37,7 @@ public final class RestorationTrial {
     public RestorationTrial(ModelDefinition model, long seed) {
         this.seed = seed;
         grid = new SimulatedGrid(model);
-        Storm storm = Storm.generate(model, SILENT_PERCENT, seed);
+        storm = Storm.generate(model, SILENT_PERCENT, seed);
         storm.getChangedPositions().forEach(grid::moveInField);
         grid.releaseSwitches(storm.trippedBreakers());
         storm.holdNodes().stream()
@@ -49,13 +51,25 @@ public final class RestorationTrial {
         grid.silenceStations(storm.getSilentStations());
     }
 
+    public Storm getStorm() {
+        return storm;
+    }
+
+    public List<Tag> getTags() {
+        return grid.getState().getTags();
+    }
+
+    public Set<String> findRestorableLoads() {
+        return new RestorableLoadSearch(grid).findRestorableLoads();
+    }
+
     public SupplyPlan createPlan() {
         return SupplyPlanner.createPlan(grid.getState(), new SupplyRequest(null, null));
     }
 
     /** Runs {@code firstPlan}, and a new plan after it, since sensors then show where voltage has passed unknown switches. */
     public Result executePlans(SupplyPlan firstPlan) {
-        Set<String> restorable = new RestorableLoadSearch(grid).findRestorableLoads();
+        Set<String> restorable = findRestorableLoads();
         Set<String> missed = new TreeSet<>(restorable);
         missed.removeAll(executePlan(firstPlan));
         int firstMissedCount = missed.size();

@@ -1,0 +1,81 @@
+package io.interlock.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.SwitchRelease;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.telemetry.PointValue;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Station A has the breaker A0. Station B has the breaker B0 and the disconnector B9. */
+class SwitchReleaseTest {
+    private final TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
+            .addBreaker("A0", "a1", "a2", Position.CLOSED)
+            .selectStation("B")
+            .addBreaker("B0", "b1", "b2", Position.CLOSED)
+            .addDisconnector("B9", "b2", "b3", Position.CLOSED)
+            .buildDefinition());
+
+    @Test
+    void keepsAReleaseThroughASnapshotAndAFailoverUntilTheDeviceMoves() {
+        interlock.changePoint("A0", PointValue.OPEN);
+        submitRelease("alice", false, null, "A0");
+        interlock.reloadFollower();
+        interlock.startTerm(0);
+        assertThat(findOpenSwitch("A0").releasedBy()).isEqualTo("alice");
+        submitRelease("bob", true, null, "A0");
+        assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
+        submitRelease("alice", false, null, "A0");
+        interlock.changePoint("A0", PointValue.CLOSED, PointValue.OPEN);
+        assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
+    }
+
+    @Test
+    void skipsAClosedDeviceAndATripThatTheOperatorHasNotSeen() {
+        interlock.changePoint("A0", PointValue.OPEN);
+        long seenVersion = interlock.getState().getVersion();
+        interlock.changePoint("B0", PointValue.OPEN);
+        assertThat(submitRelease("alice", false, seenVersion, "A0", "B0", "B9"))
+                .isEqualTo(new SwitchRelease("alice", false, List.of("A0"), List.of("B0", "B9")));
+    }
+
+    @Test
+    void countsOnlyAnUncommandedBreakerOpeningAsATrip() {
+        interlock.executeInField(interlock.requestAndDispatch("B0", Action.OPEN));
+        interlock.changePoint("B9", PointValue.OPEN);
+        assertThat(findOpenSwitch("B0").openedBy()).isEqualTo("alice");
+        assertThat(Stream.of("B0", "B9").map(this::findOpenSwitch))
+                .extracting(OpenSwitch::cause)
+                .containsOnly(OpenSwitch.Cause.SWITCHED_OFF);
+    }
+
+    @Test
+    void rejectsTheWholeRequestForOneBadDevice() {
+        interlock.changePoint("A0", PointValue.OPEN);
+        assertThatThrownBy(() -> submitRelease("local", false, null, "A0", "B0"))
+                .hasMessageContaining("no authority");
+        assertThatThrownBy(() -> submitRelease("viewer", false, null, "A0")).hasMessageContaining("no authority");
+        assertThatThrownBy(() -> submitRelease("alice", false, null, "A0", "X")).hasMessage("There is no switch 'X'");
+        assertThatThrownBy(() -> submitRelease("alice", false, null)).hasMessageContaining("0 devices");
+        assertThat(findOpenSwitch("A0").releasedBy()).isNull();
+    }
+
+    private Resource submitRelease(String user, boolean withdraw, Long networkVersion, String... devices) {
+        return interlock.submitRequest(
+                user, new Request.ReleaseSwitches(null, List.of(devices), withdraw, networkVersion, "patrolled"));
+    }
+
+    private OpenSwitch findOpenSwitch(String device) {
+        return interlock
+                .getState()
+                .findOpenSwitch(interlock.getState().getModel().getPoints().requireIndex(device));
+    }
+}
