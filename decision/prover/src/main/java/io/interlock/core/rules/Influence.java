@@ -182,7 +182,8 @@ final class Influence {
     private boolean isDominatedByAnchor(Region region) {
         int newEarths = movement.isClose() ? EARTH | REPORTED_EARTH : 0;
         if ((getFeatures(region) & (SOURCE | LIVE_SENSOR | newEarths)) == 0 && !region.hasUnknownDisconnector()) {
-            return hasInAnchorIf(region, BRANCH, BRANCH | SOURCE) && hasInAnchorIf(region, LOAD, LOAD | SOURCE);
+            // An anchor's load does not dominate: it may be a shunt, whose interruption no rule counts.
+            return hasInAnchorIf(region, BRANCH, BRANCH | SOURCE) && hasInAnchorIf(region, LOAD, SOURCE);
         }
         // On a side with a source, only a live sensor matters, and a reported earth if there is no live sensor.
         return region.hasAnchorFeature(SOURCE)

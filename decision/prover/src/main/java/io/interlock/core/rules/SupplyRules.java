@@ -140,6 +140,13 @@ final class SupplyRules {
 
     /** Returns the state of {@code point} after the opening, or UNCERTAIN if the subset of commands selects it. */
     private PointState getState(int point, Overlay unknowns) {
-        return point == opening.device() ? PointState.INACTIVE : subsets.getState(point, Overlay.EMPTY, unknowns);
+        if (point == opening.device()) {
+            return PointState.INACTIVE;
+        }
+        PointState state = subsets.getState(point, Overlay.EMPTY, unknowns);
+        // Until its command opens it, an unknown device may be the last possible path to a source.
+        boolean mayStillConduct =
+                whatIf.getState().getReading(point).isUnknown() && unknowns.getState(point) == PointState.ACTIVE;
+        return state == PointState.INACTIVE && mayStillConduct ? PointState.UNCERTAIN : state;
     }
 }

@@ -17,6 +17,8 @@ import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.telemetry.PointValue;
 import io.interlock.core.telemetry.StationReport;
@@ -186,6 +188,22 @@ class OpeningTest {
         Decision opening = requestOpening("coupler");
         assertAccepted(opening);
         assertThat(opening.notes()).singleElement().asString().contains("Warning", "Q2");
+    }
+
+    /** G -[upstream]- bus -[feeder]- load and sensor V */
+    @Test
+    void countsTheLastPossibleSupplyThroughAnUnknownBreakerThatIsAboutToOpen() {
+        interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addBreaker("upstream", "g", "bus", Position.CLOSED)
+                .addBreaker("feeder", "bus", "end", Position.CLOSED)
+                .addLoad("D", "end")
+                .addSensor("V", "end")
+                .buildDefinition());
+        interlock.changePoint("V", PointValue.LIVE);
+        interlock.changePoint("upstream", PointValue.BAD_QUALITY);
+        assertAccepted(interlock.requestAndDispatch("upstream", OPEN));
+        assertRefused(requestOpening("feeder"), ReasonCode.LOAD_INTERRUPTION);
     }
 
     private Decision requestOpening(String device) {
