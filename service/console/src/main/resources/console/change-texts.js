@@ -20,6 +20,7 @@ const FORMATTERS_BY_TYPE = {
   issueToken: ({ user, label }) => `Issue the token '${label}' for ${user}`,
   suspendSensor: ({ sensor, durationSeconds }) =>
     `Take sensor ${sensor} out of service for ${Math.ceil(durationSeconds / 60)} min`,
+  setLiveVoltage: ({ liveVoltagePercent }) => `Count a sensor as live from ${liveVoltagePercent}% of nominal voltage`,
   resumeSensor: ({ sensor }) => `Return sensor ${sensor} to service`,
   removeTagOwner: ({ tagId, owner }) => `Remove ${owner} from tag ${tagId}`,
   activateModel: ({ modelHash, replacedModelHash }) => `Replace model ${replacedModelHash} with ${modelHash}`,

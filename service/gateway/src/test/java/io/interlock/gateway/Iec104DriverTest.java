@@ -112,7 +112,7 @@ class Iec104DriverTest extends AbstractIec104Test {
             station.sendEvent(M_DP_TB_1, 1, DOUBLE_OFF);
             runForMs(650);
 
-            assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, UNCONFIRMED, OPEN);
+            assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, UNCONFIRMED, UNCONFIRMED, OPEN);
         }
 
         @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.Observation;
 import io.interlock.core.api.Outcome;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
@@ -78,11 +79,11 @@ public final class ShadowObserver {
     private final class EntryScan {
         final List<Arrival> arrivals = new ArrayList<>();
         private final GridModel model = state.getModel();
-        private final Map<Integer, Position> positions = new HashMap<>();
+        private final Map<Integer, SwitchState> switchStates = new HashMap<>();
         private int remainingCheckCount;
         private int movementCount;
 
-        private record Position(@Nullable Reading lastKnown, boolean isReported) {}
+        private record SwitchState(@Nullable Reading lastKnown, boolean isReported) {}
 
         EntryScan(int maxCheckCount) {
             remainingCheckCount = maxCheckCount;
@@ -96,23 +97,28 @@ public final class ShadowObserver {
                     scanValue(point, values.get(model.getPoints().getId(point)));
                 }
             }
-            report.changes()
-                    .forEach(change -> scanValue(model.getPoints().requireIndex(change.point()), change.value()));
+            for (StationReport.PointChange change : report.changes()) {
+                int point = model.getPoints().requireIndex(change.point());
+                if (change.passedPosition() != null) {
+                    scanValue(point, PointValue.valueOf(change.passedPosition().name()));
+                }
+                scanValue(point, change.value());
+            }
         }
 
         private void scanValue(int point, @Nullable PointValue value) {
             if (!model.isSwitch(point)) {
                 return;
             }
-            Position previous = positions.computeIfAbsent(
+            SwitchState previous = switchStates.computeIfAbsent(
                     point,
-                    key -> new Position(
+                    key -> new SwitchState(
                             state.getSupervision().findKnownValue(point, state.getTables()),
                             !state.getTables().stations().getReported(point).isUnknown()));
             Reading origin = previous.lastKnown();
             boolean isKnown = value == PointValue.OPEN || value == PointValue.CLOSED;
             Reading current = value == PointValue.OPEN ? Reading.OPEN : Reading.CLOSED;
-            positions.put(point, new Position(isKnown ? current : origin, isKnown));
+            switchStates.put(point, new SwitchState(isKnown ? current : origin, isKnown));
             String device = model.getPoints().getId(point);
             if (origin == null || (isKnown && current == origin)) {
                 departureByDevice.remove(device);
@@ -138,8 +144,10 @@ public final class ShadowObserver {
                             .anyMatch(command -> command.device().equals(definition.id()) && command.synchronize());
             TopologyState topology = state.getTopology();
             Reading reading = topology.getReading(device);
-            // The two differ for a reclose that arrives in the same entry as its trip.
-            topology.setReading(device, reading.isUnknown() ? reading : origin);
+            boolean isFresh =
+                    state.getStationLink(model.getPointStation(device)).status() == StationLink.Status.FRESH;
+            // The two differ if the switch reached its origin in this entry, as a reclosing breaker may.
+            topology.setReading(device, isFresh ? origin : reading);
             SafetyChecker checker = state.createChecker(topology);
             List<Reason> reasons = checker.checkCommand(checker.resolveCommand(definition.id(), action, synchronize))
                     .reasons();

@@ -1,6 +1,7 @@
 package io.interlock.core.telemetry;
 
 import io.interlock.core.format.SinceLevel;
+import io.interlock.core.model.Position;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +44,23 @@ public record StationReport(
     /** The value of a switch or sensor. */
     public record PointReading(String point, PointValue value) {}
 
-    /** A change of a switch or sensor at a sequence number. */
-    public record PointChange(long sequence, String point, PointValue value) {}
+    /**
+     * A change of a switch or sensor at a sequence number.
+     *
+     * @param passedPosition a position that the switch reached and left again before a poll could confirm it, as in an
+     *     auto-reclose. It counts as a movement, but never as a reading
+     */
+    public record PointChange(
+            long sequence,
+            String point,
+            PointValue value,
+
+            @SinceLevel(value = 2, omittable = true) @Nullable
+            Position passedPosition) {
+        public PointChange(long sequence, String point, PointValue value) {
+            this(sequence, point, value, null);
+        }
+    }
 
     /** Progress of a dispatched command at a sequence number. */
     public record CommandReport(long sequence, String permitId, CommandStatus status, String detail) {}

@@ -103,6 +103,9 @@ final class MonitoredObject {
     /** Applies a spontaneous or cyclic value, and returns true if a poll should follow at once. */
     boolean applyEvent(int eventValue) {
         if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
+            if (latestEvent.isPresent() && address == point.address()) {
+                station.getStream().appendPassedValue(pointIndex, latestEvent.getRawValue());
+            }
             latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue));
         }
         return applyUndatedValue(eventValue);

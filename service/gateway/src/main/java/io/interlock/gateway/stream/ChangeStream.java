@@ -1,5 +1,6 @@
 package io.interlock.gateway.stream;
 
+import io.interlock.core.model.Position;
 import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.StationReport.CommandReport;
@@ -86,6 +87,17 @@ public final class ChangeStream {
             unsentChanges.add(new PointChange(sequence, image.getId(index), image.getValue(index)));
         }
         return isChange;
+    }
+
+    /** Appends the event that switch {@code index} has left the unconfirmed {@code rawValue}, if that is an end position. */
+    public synchronized void appendPassedValue(int index, int rawValue) {
+        Position position = image.findPassedPosition(index, rawValue);
+        if (position != null) {
+            sequence++;
+            if (reserveCapacity()) {
+                unsentChanges.add(new PointChange(sequence, image.getId(index), image.getValue(index), position));
+            }
+        }
     }
 
     /** Appends the event that sets the status of a command. */

@@ -1,6 +1,7 @@
 package io.interlock.gateway.stream;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.model.Position;
 import io.interlock.core.telemetry.PointValue;
 import io.interlock.core.telemetry.StationReport.PointReading;
 import io.interlock.protocol.gateway.ReplicaToGateway.SensorThreshold;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest raw value of each point that a station declared. Only the points that the catalog gives the station are
@@ -81,6 +83,20 @@ public final class PointImage {
         int previous = rawValues[index];
         rawValues[index] = rawValue;
         return isInCatalog[index] && classifyValue(index, previous) != classifyValue(index, rawValue);
+    }
+
+    /** Returns the end position that {@code rawValue} means, unless it is the current value or the point is not reported. */
+    @Nullable
+    Position findPassedPosition(int index, int rawValue) {
+        PointValue value = classifyValue(index, rawValue);
+        if (!isInCatalog[index] || value == getValue(index)) {
+            return null;
+        }
+        return switch (value) {
+            case OPEN -> Position.OPEN;
+            case CLOSED -> Position.CLOSED;
+            default -> null;
+        };
     }
 
     PointValue getValue(int index) {

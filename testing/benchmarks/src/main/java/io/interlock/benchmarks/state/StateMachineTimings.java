@@ -212,7 +212,7 @@ public final class StateMachineTimings {
         return new EntryContent.Account(new User(name, List.of(Role.values()), true, List.of(), false), List.of());
     }
 
-    private static long measureDurationNs(Runnable operation) {
+    static long measureDurationNs(Runnable operation) {
         long startNs = System.nanoTime();
         operation.run();
         return System.nanoTime() - startNs;

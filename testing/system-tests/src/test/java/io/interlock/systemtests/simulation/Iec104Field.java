@@ -21,8 +21,9 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** The stations of a {@link SimulatedCluster} that use IEC 104, with their behaviors and point list. */
-record Iec104Field(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
-    static final Iec104Field NONE = new Iec104Field(Map.of(), Path.of(""));
+record Iec104Field(
+        Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile, Map<String, ?> settings) {
+    static final Iec104Field NONE = new Iec104Field(Map.of(), Path.of(""), Map.of());
 
     static Iec104Field create(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path pointListFile) {
         PointList pointList = PointListGenerator.generatePointList(SimulatedCluster.MODEL);
@@ -32,7 +33,7 @@ record Iec104Field(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path
                 .stations()
                 .replaceAll((id, station) -> OutstationBehavior.adaptAddresses(station, behaviorsByStation.get(id)));
         FileAccess.writeAtomically(pointListFile, PointListCsv.formatTable(pointList));
-        return new Iec104Field(new TreeMap<>(behaviorsByStation), pointListFile);
+        return new Iec104Field(new TreeMap<>(behaviorsByStation), pointListFile, Map.of("requireVerified", false));
     }
 
     /** Gives A and B the behaviors that {@code seed} selects, and leaves C on the station link. */
@@ -41,6 +42,10 @@ record Iec104Field(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path
                 Map.of("A", BehaviorSelection.mixBehaviors((int) (2 * seed)), "B", BehaviorSelection.mixBehaviors((int)
                         (2 * seed + 1))),
                 directory.resolve(seed + ".csv"));
+    }
+
+    Iec104Field withSettings(Map<String, ?> newSettings) {
+        return new Iec104Field(behaviorsByStation, pointListFile, newSettings);
     }
 
     boolean hidesTravel(String stationId) {
@@ -52,7 +57,7 @@ record Iec104Field(Map<String, Set<OutstationBehavior>> behaviorsByStation, Path
         List<Iec104Station> stations = new ArrayList<>();
         behaviorsByStation.forEach((id, behaviors) -> stations.add(Iec104Station.of(id, id + ":2404")
                 .withSettings(OutstationBehavior.getGatewaySettings(behaviors))
-                .withSettings(Map.of("requireVerified", false))));
+                .withSettings(settings)));
         return stations.isEmpty() ? null : new Iec104Configuration(pointListFile, stations, null, null);
     }
 

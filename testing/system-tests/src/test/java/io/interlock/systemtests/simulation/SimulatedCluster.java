@@ -18,6 +18,7 @@ import io.interlock.simulator.link.SimulatorEnvironment;
 import io.interlock.simulator.recording.FieldEvent;
 import io.interlock.simulator.station.GatewayAddress;
 import io.interlock.simulator.station.ProtobufStationDriver;
+import io.interlock.simulator.station.Station;
 import io.interlock.simulator.station.StationHost;
 import io.interlock.transport.Identity;
 import io.interlock.transport.Network;
@@ -28,8 +29,11 @@ import java.nio.IntBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -56,6 +60,8 @@ final class SimulatedCluster {
     final List<FieldEvent> fieldEvents = new ArrayList<>();
 
     private final Iec104Field iec104;
+    private final Set<String> foreignOperationIds = new HashSet<>();
+    private final Map<String, Station> stationById = new HashMap<>();
     private final List<PromiseChecker> checkers;
     private final Map<String, SimulatedProcess> processByGateway = new TreeMap<>();
 
@@ -162,6 +168,12 @@ final class SimulatedCluster {
         var unused = field.updateDevice(device, new ControlMessages.DeviceUpdate(position, null, null));
     }
 
+    /** Starts a drive as another master does, without this service. The simulator judges it for accidents. */
+    void operateDevice(String operationId, String device, boolean close) {
+        foreignOperationIds.add(operationId);
+        stationById.get(device.substring(0, 1)).operateDevice(operationId, device, close, false);
+    }
+
     void impairStation(String station, boolean isSilent, int lagMs) {
         var unused = field.updateStation(station, new ControlMessages.StationUpdate(isSilent, lagMs));
     }
@@ -180,12 +192,12 @@ final class SimulatedCluster {
         Network network = process.createNetwork(new Identity(Identity.Role.STATION, stationId));
         List<GatewayAddress> gateways =
                 GATEWAYS.stream().map(id -> new GatewayAddress(id, id + ":1")).toList();
-        StationHost.start(
-                createFieldEnvironment(process),
-                List.of(stationId),
-                station -> iec104.behaviorsByStation().containsKey(stationId)
-                        ? iec104.createDriver(station, network, this::getWallTime)
-                        : new ProtobufStationDriver(station, network, gateways));
+        StationHost.start(createFieldEnvironment(process), List.of(stationId), station -> {
+            stationById.put(stationId, station);
+            return iec104.behaviorsByStation().containsKey(stationId)
+                    ? iec104.createDriver(station, network, this::getWallTime)
+                    : new ProtobufStationDriver(station, network, gateways);
+        });
     }
 
     private SimulatorEnvironment createFieldEnvironment(SimulatedProcess process) {
@@ -196,7 +208,20 @@ final class SimulatedCluster {
                 world.createRandom(),
                 event -> {
                     fieldEvents.add(event);
-                    log.runCheck(() -> checkers.forEach(checker -> checker.checkFieldEvent(event, world.getTimeNs())));
+                    if (!isForeignOperation(event)) {
+                        log.runCheck(
+                                () -> checkers.forEach(checker -> checker.checkFieldEvent(event, world.getTimeNs())));
+                    }
                 });
+    }
+
+    /** The promises cover only the commands of this service. */
+    private boolean isForeignOperation(FieldEvent event) {
+        return switch (event) {
+            case FieldEvent.CommandStarted started -> foreignOperationIds.contains(started.permitId());
+            case FieldEvent.CommandExecuted executed -> foreignOperationIds.contains(executed.permitId());
+            case FieldEvent.AccidentOccurred accident -> foreignOperationIds.contains(accident.permitId());
+            default -> false;
+        };
     }
 }

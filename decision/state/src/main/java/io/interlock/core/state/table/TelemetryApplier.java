@@ -3,6 +3,7 @@ package io.interlock.core.state.table;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.Position;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.telemetry.PointValue;
 import io.interlock.core.telemetry.StationReport;
@@ -108,6 +109,15 @@ final class TelemetryApplier {
             }
             int point = model.getPoints().requireIndex(change.point());
             Reading reading = convertValue(change.value());
+            if (change.passedPosition() != null && model.isSwitch(point)) {
+                Reading passed = change.passedPosition() == Position.OPEN ? Reading.OPEN : Reading.CLOSED;
+                StationReport.Watermark watermark =
+                        stations.getStream(model.getPointStation(point)).watermark();
+                transaction.addReportedChange(
+                        new ReportedChange(point, stations.getReported(point), passed, watermark));
+                transaction.addReportedChange(
+                        new ReportedChange(point, passed, stations.getReported(point), watermark));
+            }
             stations.setReported(point, reading, transaction);
             permits.applyReading(point, reading, transaction);
         }
