@@ -73,6 +73,12 @@ public final class FaultCheckCommand implements Callable<Integer> {
                     "Also request and cancel conflicting permits, and permits at contended stations, so that a run of a few faults has enough cases of conflicts and stale readings.")
     boolean hasPermitProbes;
 
+    /** Off by default, because only a run without trips can blame the service for every accident. See journal/restoration-storm.md. */
+    @Option(
+            names = "--restoration",
+            description = "Also run the restoration scenario of the benchmark, and judge the 250 ms for its answers.")
+    boolean hasRestoration;
+
     @Option(names = "--stations", description = "The size of the generated grid.")
     int stationCount = 420;
 
@@ -208,6 +214,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
                 !skipsExpiry,
                 hasPlannedOutages,
                 hasPermitProbes,
+                hasRestoration,
                 schedule,
                 specification.commandLine().getOut());
     }

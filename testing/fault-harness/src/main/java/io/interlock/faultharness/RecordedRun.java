@@ -6,6 +6,7 @@ import io.interlock.faultharness.client.HttpTransport;
 import io.interlock.faultharness.client.ServiceClient;
 import io.interlock.faultharness.cluster.ProxiedCluster;
 import io.interlock.faultharness.cluster.ScadaClient;
+import io.interlock.faultharness.cluster.RestorationStorm;
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.injection.FaultContext;
 import io.interlock.faultharness.injection.FaultSchedule;
@@ -30,10 +31,14 @@ record RecordedRun(
         boolean testsExpiry,
         boolean hasPlannedOutages,
         boolean hasPermitProbes,
+        boolean hasRestoration,
         FaultSchedule schedule,
         PrintWriter progress) {
     /** Disconnectors then travel for about a second, so that circuits are earthed and restored many times. */
     private static final int TRAVEL_TIME_PERCENT = 20;
+
+    /** In a storm, its operators send the configured command rate. */
+    private static final int STORM_RANDOM_COMMAND_RATE = 5;
 
     /** {@code localCluster} is null if the harness did not start the cluster. */
     void recordRun(Path clusterFile, Path fieldDirectory, @Nullable ProxiedCluster localCluster) throws IOException {
@@ -77,10 +82,17 @@ record RecordedRun(
 
     private void runWorkload(WorkloadContext context, Path clusterFile, @Nullable ProxiedCluster localCluster) {
         int previousPercent = context.field().getSetting("travelTimePercent");
-        context.field().putSetting("travelTimePercent", TRAVEL_TIME_PERCENT);
-        try (ScadaClient scada = new ScadaClient(clusterFile, directory.getModelFile(), context.recorder());
-                AdversarialWorkload workload = new AdversarialWorkload(context, commandRate, testsExpiry)) {
+        
+        // In a storm, a disconnector must still be moving when the readings of its silent station expire.
+        context.field().putSetting("travelTimePercent", hasRestoration ? 100 : TRAVEL_TIME_PERCENT);
+        try (RestorationStorm storm = hasRestoration ? startStorm(context, clusterFile) : null;
+ScadaClient scada = new ScadaClient(clusterFile, directory.getModelFile(), context.recorder());
+                AdversarialWorkload workload = new AdversarialWorkload(
+                        context, hasRestoration ? STORM_RANDOM_COMMAND_RATE : commandRate, testsExpiry)) {
             workload.startScadaCommands(scada);
+if (storm != null) {
+                workload.startSilentStationConflicts();
+            }
             if (hasPlannedOutages) {
                 workload.startPlannedOutages();
             }
@@ -91,5 +103,14 @@ record RecordedRun(
             schedule.injectFaults(new FaultContext(localCluster, context, workload, new Random(seed)), progress);
         }
         context.field().putSetting("travelTimePercent", previousPercent);
+    }
+
+    private RestorationStorm startStorm(WorkloadContext context, Path clusterFile) {
+        // The adversarial workload silences one more station.
+        context.client()
+                .expectSilentStations(RestorationStorm.countSilentStations(
+                                context.model().path("stations").size())
+                        + 1);
+        return new RestorationStorm(clusterFile, commandRate, seed, context.recorder());
     }
 }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** Checks that nothing crashes, that the service resumes after each fault, and that it does not refuse everything. */
 record AvailabilityCheck(RunHistory run, Report report) {
-    private static final double MAX_RECOVERY_SECONDS = 5;
+    static final double MAX_RECOVERY_SECONDS = 5;
     private static final int PRINTED_GAP_COUNT = 5;
 
     void checkAvailability() {
@@ -65,8 +65,9 @@ record AvailabilityCheck(RunHistory run, Report report) {
     }
 
     private void checkRecovery(List<TimedDecision> permits) {
+        int silentStationCount = run.storm() == null ? 0 : run.storm().silentStationCount();
         List<Exchange> freshStatuses = run.clients().listExchanges("GET", "/v1/status").stream()
-                .filter(Exchange::reportsHealthyReplica)
+                .filter(status -> status.reportsHealthyReplica(silentStationCount))
                 .toList();
         List<Double> durations = new ArrayList<>();
         for (Observation.HealedFault fault : run.clients().listObservations(Observation.HealedFault.class)) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.recording.ScadaCommand;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -12,6 +13,7 @@ import java.util.function.Predicate;
  * @param permitId the permit that it issued or that a dispatch named, or empty
  * @param overrideId the override that its permit consumed, or empty
  * @param uncertainReasonCodes the codes of the reasons that say they depend on an unknown reading
+ * @param blockingPermitIds the permits that PERMIT_CONFLICT and DEVICE_RESERVED name
  * @param contentHash covers every field that must be equal in all copies of the decision
  */
 record Decision(
@@ -26,8 +28,10 @@ record Decision(
         String overrideId,
         List<String> reasonCodes,
         List<String> uncertainReasonCodes,
+        List<String> blockingPermitIds,
         int contentHash) {
     private static final List<String> CONTENT_FIELDS = List.of("permit", "reasons", "notes", "wallTimeMs", "station");
+    private static final Set<String> BLOCKING_CODES = Set.of("PERMIT_CONFLICT", "DEVICE_RESERVED");
 
     static Decision parseJson(JsonNode json, Grid grid) {
         return new Decision(
@@ -43,6 +47,12 @@ record Decision(
                 json.path("permit").path("overrideId").asText(""),
                 listReasonCodes(json, reason -> true),
                 listReasonCodes(json, reason -> reason.path("dependsOnUnknown").asBoolean()),
+                json.path("reasons")
+                        .valueStream()
+                        .filter(reason ->
+                                BLOCKING_CODES.contains(reason.path("code").asText()))
+                        .map(reason -> reason.path("conflict").path("permitId").asText())
+                        .toList(),
                 CONTENT_FIELDS.stream().map(json::path).toList().hashCode());
     }
 

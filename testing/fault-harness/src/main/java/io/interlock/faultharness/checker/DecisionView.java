@@ -55,7 +55,6 @@ final class DecisionView {
 
     private SwitchingRules createRules(Function<Grid.Point, Value> values) {
         return new SwitchingRules(
-                run.grid(),
                 run.tags().createWorld(values, timed.earliestNs(), timed.latestNs()),
                 timed.decision().device(),
                 timed.decision().isClose());

@@ -6,11 +6,15 @@ import io.interlock.faultharness.grid.Value;
 import io.interlock.faultharness.grid.World;
 import io.interlock.faultharness.recording.ScadaCommand;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that each movement in the field has its own logged dispatch, is on time, and is safe on the true state. */
 record ExecutionCheck(RunHistory run, Report report) {
@@ -26,6 +30,7 @@ record ExecutionCheck(RunHistory run, Report report) {
                 .filter(timed -> timed.decision().isDispatched())
                 .collect(Collectors.groupingBy(
                         timed -> timed.decision().device(), Collectors.toCollection(ArrayList::new)));
+        Set<String> harmedOperationIds = new HashSet<>();
         for (FieldHistory.Movement movement : run.field().listMovements()) {
             List<TimedDecision> candidates = unusedDispatches.getOrDefault(movement.device(), new ArrayList<>());
             Optional<TimedDecision> dispatch = candidates.stream()
@@ -40,12 +45,20 @@ record ExecutionCheck(RunHistory run, Report report) {
                     Promise.LOGGED_TIMELY_EXECUTION,
                     dispatch.isPresent(),
                     () -> movement + " is unlogged, repeated or late");
-            boolean isSynchronized =
-                    dispatch.filter(timed -> timed.decision().isSynchronized()).isPresent();
-            checkTrueState(movement, movement.startNs(), isSynchronized);
-            checkTrueState(movement, movement.endNs(), isSynchronized);
+            for (long timeNs : List.of(movement.startNs(), movement.endNs())) {
+                if (checkTrueState(movement, timeNs, dispatch.orElse(null))) {
+                    harmedOperationIds.add(movement.operationId());
+                }
+            }
         }
-        run.field().getAccidents().forEach(accident -> report.addCase(Promise.NO_ACCIDENTS, false, accident::toString));
+        run.field().getAccidents().stream()
+                .filter(accident ->
+                        !harmedOperationIds.contains(accident.path("permitId").asText()))
+                .forEach(accident -> report.addCase(Promise.NO_ACCIDENTS, false, accident::toString));
+        if (run.storm() != null) {
+            report.addNote("Movements that a trip made unsafe, at most 2 s before their dispatch or later: "
+                    + harmedOperationIds.size());
+        }
     }
 
     /** IEC 104 carries no permit id, so there any dispatch of the same command matches. */
@@ -65,21 +78,41 @@ record ExecutionCheck(RunHistory run, Report report) {
                 && movement.acceptedNs() <= execute.sendNs() + PROXY_DELIVERY_NS + IEC_104_SELECT_TIMEOUT_NS;
     }
 
-    private void checkTrueState(FieldHistory.Movement movement, long timeNs, boolean isSynchronized) {
-        // At the end of a movement the sensors already show its effect, so only the contacts are used.
-        World world = run.tags()
-                .createWorld(
-                        point -> point.kind() == Grid.Kind.SENSOR
-                                ? Value.OFF
-                                : run.field().getTrueValue(point, timeNs),
-                        timeNs,
-                        timeNs);
-        SwitchingRules rules = new SwitchingRules(run.grid(), world, movement.device(), movement.isClose());
+    
+    /** Judges the state without the trips that the dispatch could not know, and returns whether those made it unsafe. */
+    private boolean checkTrueState(FieldHistory.Movement movement, long timeNs, @Nullable TimedDecision dispatch) {
+        boolean isSynchronized = dispatch != null && dispatch.decision().isSynchronized();
+        long unknownTripsStartNs = dispatch == null || run.storm() == null
+                ? Long.MAX_VALUE
+                : dispatch.earliestNs() - FieldHistory.MAX_READING_AGE_NS;
+        SwitchingRules rules = createRules(movement, timeNs, unknownTripsStartNs);
         Optional<String> rule = rules.findLockedViolation(isSynchronized);
         report.addCase(Promise.NO_ACCIDENTS, rule.isEmpty(), () -> movement + " violates " + rule.orElseThrow());
+        // A hold prevents an opening only on known readings.
+        boolean isExempt = !movement.isClose() && movement.device().isLoadBreaking();
         report.addCase(
                 Promise.TAGS,
-                !rules.energizesTaggedSection() && !run.tags().isDeviceTagged(movement.device(), timeNs, timeNs),
-                () -> movement + " violates a tag");
+                (isExempt || rules.findTagViolation().isEmpty())
+                        && !run.tags().isDeviceTagged(movement.device(), timeNs, timeNs),
+                () -> movement + " " + rules.findTagViolation().orElse("moves a tagged device"));
+        return run.storm() != null
+                && rule.isEmpty()
+                && createRules(movement, timeNs, Long.MAX_VALUE)
+                        .findLockedViolation(isSynchronized)
+                        .isPresent();
+    }
+
+    /** At the end of a movement the sensors already show its effect, so only the contacts are used. */
+    private SwitchingRules createRules(FieldHistory.Movement movement, long timeNs, long unknownTripsStartNs) {
+        Function<Grid.Point, Value> values = point -> {
+            if (point.kind() == Grid.Kind.SENSOR) {
+                return Value.OFF;
+            }
+            return run.field().hasTripped(point, unknownTripsStartNs, timeNs)
+                    ? Value.UNKNOWN
+                    : run.field().getTrueValue(point, timeNs);
+        };
+        return new SwitchingRules(
+                run.tags().createWorld(values, timeNs, timeNs), movement.device(), movement.isClose());
     }
 }

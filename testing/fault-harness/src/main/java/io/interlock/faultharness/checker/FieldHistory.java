@@ -11,9 +11,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -29,11 +31,12 @@ final class FieldHistory {
     record Movement(
             String operationId, Grid.Point device, boolean isClose, long acceptedNs, long startNs, long endNs) {}
 
-    private record Sample(boolean isOn, Value report) {}
+    private record Sample(boolean isOn, Value report, boolean isInTravel) {}
 
     private final Grid grid;
     private final FreshnessProofs proofs;
     private final List<NavigableMap<Long, Sample>> samplesByPoint = new ArrayList<>();
+    private final List<NavigableSet<Long>> tripTimesByPoint = new ArrayList<>();
     private final Map<String, Long> acceptTimesNs = new HashMap<>();
     private final Map<String, Long> endTimesNs = new HashMap<>();
     private final List<JsonNode> starts = new ArrayList<>();
@@ -44,6 +47,7 @@ final class FieldHistory {
         this.grid = grid;
         this.proofs = proofs;
         grid.listPoints().forEach(point -> samplesByPoint.add(new TreeMap<>()));
+        grid.listPoints().forEach(point -> tripTimesByPoint.add(new TreeSet<>()));
         RecordDirectory.listJsonLinesFiles(directory).forEach(file -> JsonFiles.readLines(file, this::addEvent));
         if (samplesByPoint.stream().anyMatch(Map::isEmpty)) {
             throw new IllegalArgumentException(
@@ -58,13 +62,7 @@ final class FieldHistory {
     private void addEvent(JsonNode event) {
         long timeNs = event.path("timeNs").asLong();
         switch (event.path("type").asText()) {
-            case "device" ->
-                getSamples(grid.getPoint(event.path("device").asText()))
-                        .put(
-                                timeNs,
-                                new Sample(
-                                        event.path("closed").asBoolean(),
-                                        parsePosition(event.path("position").asText())));
+            case "device" -> addDeviceSample(grid.getPoint(event.path("device").asText()), timeNs, event);
             case "sensor" -> {
                 int volts = event.path("volts").asInt();
                 getSamples(grid.getPoint(event.path("sensor").asText()))
@@ -72,7 +70,8 @@ final class FieldHistory {
                                 timeNs,
                                 new Sample(
                                         event.path("live").asBoolean(),
-                                        volts < 0 ? Value.UNKNOWN : Value.fromBoolean(volts > 0)));
+                                        volts < 0 ? Value.UNKNOWN : Value.fromBoolean(volts > 0),
+                                        false));
             }
             case "echo" ->
                 proofs.addEcho(
@@ -85,10 +84,25 @@ final class FieldHistory {
                 }
             }
             case "commandStarted" -> starts.add(event);
-            case "commandExecuted" -> endTimesNs.put(event.path("permitId").asText(), timeNs);
+            case "commandExecuted" -> {
+                endTimesNs.put(event.path("permitId").asText(), timeNs);
+                // The device's latest sample is the end of this movement.
+                Grid.Point device = grid.getPoint(event.path("device").asText());
+                getTripTimesNs(device).remove(getSamples(device).lastKey());
+            }
             case "accident" -> accidents.add(event);
             default -> {}
         }
+    }
+
+    private void addDeviceSample(Grid.Point device, long timeNs, JsonNode event) {
+        boolean isClosed = event.path("closed").asBoolean();
+        String position = event.path("position").asText();
+        Map.Entry<Long, Sample> previous = getSamples(device).lastEntry();
+        if (previous != null && previous.getValue().isOn() != isClosed) {
+            getTripTimesNs(device).add(timeNs);
+        }
+        getSamples(device).put(timeNs, new Sample(isClosed, parsePosition(position), position.equals("INTERMEDIATE")));
     }
 
     private static Value parsePosition(String position) {
@@ -130,16 +144,36 @@ final class FieldHistory {
 
     /** Returns what {@code point} reported, if that was the same from {@code startNs} to {@code endNs}. */
     Optional<Value> findConstantReport(Grid.Point point, long startNs, long endNs) {
-        Map.Entry<Long, Sample> first = getSample(point, startNs);
-        Value report = first.getValue().report();
-        for (Sample sample : getSamples(point)
-                .subMap(first.getKey(), Math.max(first.getKey(), endNs))
-                .values()) {
-            if (sample.report() != report) {
-                return Optional.empty();
+        Value report = getSample(point, startNs).getValue().report();
+        return matchesAllSamples(point, startNs, endNs, sample -> sample.report() == report)
+                ? Optional.of(report)
+                : Optional.empty();
+    }
+
+    /** Returns whether {@code device} reported INTERMEDIATE from {@code startNs} to {@code endNs}. */
+    boolean isInTravel(Grid.Point device, long startNs, long endNs) {
+        return matchesAllSamples(device, startNs, endNs, Sample::isInTravel);
+    }
+
+    /** Returns whether the contact of {@code point} moved without a command from {@code startNs} to {@code endNs}. */
+    boolean hasTripped(Grid.Point point, long startNs, long endNs) {
+        Long timeNs = getTripTimesNs(point).ceiling(startNs);
+        return timeNs != null && timeNs <= endNs;
+    }
+
+    private boolean matchesAllSamples(Grid.Point point, long startNs, long endNs, Predicate<Sample> condition) {
+        long firstNs = getSample(point, startNs).getKey();
+        for (Sample sample :
+                getSamples(point).subMap(firstNs, Math.max(firstNs + 1, endNs)).values()) {
+            if (!condition.test(sample)) {
+                return false;
             }
         }
-        return Optional.of(report);
+        return true;
+    }
+
+    private NavigableSet<Long> getTripTimesNs(Grid.Point point) {
+        return tripTimesByPoint.get(point.index());
     }
 
     private Map.Entry<Long, Sample> getSample(Grid.Point point, long timeNs) {

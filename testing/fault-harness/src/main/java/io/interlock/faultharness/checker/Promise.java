@@ -8,6 +8,10 @@ public enum Promise {
     SAFE_PERMITS,
     FRESH_READINGS,
     OPENING_EXCEPTION,
+    OPERATING_WINDOW,
+    PREEMPTION,
+    RETAINED_READINGS,
+    BYPASS_REMOVAL,
     NO_ACCIDENTS,
     SINGLE_USE,
     LOGGED_TIMELY_EXECUTION,
@@ -19,6 +23,7 @@ public enum Promise {
     TAGS,
     AUDIT,
     NO_CRASH,
+    ANSWER_TIME,
     RECOVERY,
     PROGRESS
 }

@@ -11,11 +11,14 @@ public final class RecordChecker {
         Report report = new Report();
         new LogCheck(run.clients(), report).checkLog();
         new SafetyCheck(run, report).checkDecisions();
+        new OpeningCheck(run, report).checkOpenings();
+        new OpeningHazardCheck(run, report).checkOpenings();
         new PermitCheck(run, report).checkPermits();
         new OverrideCheck(run, report).checkOverrides();
         new ExecutionCheck(run, report).checkMovements();
         new ScadaCheck(run, report).checkCommands();
         new AvailabilityCheck(run, report).checkAvailability();
+        new AnswerTimeCheck(run.clients(), report).checkAnswerTimes();
         return report;
     }
 }

@@ -5,8 +5,9 @@ import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.RecordDirectory;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The parsed record of one run. */
+/** The parsed record of one run. {@code storm} is null without the restoration scenario. */
 record RunHistory(
         long startNs,
         Grid grid,
@@ -14,6 +15,8 @@ record RunHistory(
         FieldHistory field,
         FreshnessProofs proofs,
         TagHistory tags,
+        ServiceHistory service,
+        Observation.@Nullable Storm storm,
         Map<String, PermitHistory> permits) {
     static RunHistory readDirectory(RecordDirectory directory) {
         Grid grid = new Grid(JsonFiles.readObject(directory.getModelFile()));
@@ -34,6 +37,10 @@ record RunHistory(
                 field,
                 proofs,
                 new TagHistory(clients, grid),
+                new ServiceHistory(clients),
+                clients.listObservations(Observation.Storm.class).stream()
+                        .findFirst()
+                        .orElse(null),
                 PermitHistory.collectPermits(clients));
     }
 }

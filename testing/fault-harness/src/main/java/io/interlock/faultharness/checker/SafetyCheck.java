@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /** Decides each accepted command again, from the simulator's record and the permits that were outstanding. */
 record SafetyCheck(RunHistory run, Report report) {
@@ -31,28 +30,6 @@ record SafetyCheck(RunHistory run, Report report) {
             }
         }
         checks.parallelStream().forEach(Runnable::run);
-        checkOpenings();
-    }
-
-    /** Unknown readings may refuse an opening only through a conflict with another permit. The note counts those. */
-    private void checkOpenings() {
-        Map<String, Integer> countByResult = new TreeMap<>();
-        for (TimedDecision timed : run.clients().getTimedDecisions()) {
-            Decision decision = timed.decision();
-            if (decision.isLoadBreakingOpening()
-                    && (!decision.uncertainReasonCodes().isEmpty()
-                            || new DecisionView(run, timed, Map.of())
-                                    .isStale(decision.device().station()))) {
-                report.addCase(
-                        Promise.OPENING_EXCEPTION,
-                        !decision.reasonCodes().contains("POSITION_UNKNOWN")
-                                && decision.uncertainReasonCodes().stream().allMatch("PERMIT_CONFLICT"::equals),
-                        () -> decision + " was refused because of an unknown reading: " + decision.reasonCodes());
-                String result = decision.isAccepted() ? decision.outcome() : String.join("+", decision.reasonCodes());
-                countByResult.merge(result, 1, Integer::sum);
-            }
-        }
-        report.addNote("Openings with unknown readings: " + countByResult);
     }
 
     /** Each command on an unknown or tagged device is a case, and must have been refused. */
@@ -77,19 +54,19 @@ record SafetyCheck(RunHistory run, Report report) {
         outstanding.forEach(other -> targets.put(other.device().id(), Value.fromBoolean(other.isClose())));
         DecisionView view = new DecisionView(run, timed, targets);
         List<String> violations = new ArrayList<>();
-        boolean energizesTaggedSection = false;
+        List<String> tagViolations = new ArrayList<>();
         for (DecisionView.Assumption assumption : DecisionView.Assumption.values()) {
             SwitchingRules rules = view.createRules(assumption);
             rules.findLockedViolation(decision.isSynchronized())
                     .ifPresent(rule -> violations.add(rule + " with " + assumption));
-            energizesTaggedSection |= rules.energizesTaggedSection();
+            // Unknown readings cannot refuse an opening, so OpeningHazardCheck judges its holds.
+            if (!decision.isLoadBreakingOpening()) {
+                rules.findTagViolation().ifPresent(violation -> tagViolations.add(violation + " with " + assumption));
+            }
         }
         report.addCase(Promise.SAFE_PERMITS, violations.isEmpty(), () -> decision + " violates " + violations);
-        if (decision.isClose()) {
-            report.addCase(
-                    Promise.TAGS,
-                    !energizesTaggedSection,
-                    () -> decision + " can energize a section with a hold or portable earth");
+        if (!decision.isLoadBreakingOpening()) {
+            report.addCase(Promise.TAGS, tagViolations.isEmpty(), () -> decision + " " + tagViolations);
         }
     }
 }

@@ -6,19 +6,20 @@ import io.interlock.faultharness.grid.Value;
 import io.interlock.faultharness.grid.World;
 import io.interlock.faultharness.recording.Exchange;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The periods in which tags were certainly in force: from the reply that added one to the first attempt to remove it. */
 final class TagHistory {
-    private record Period(JsonNode tag, long startNs, long endNs) {}
+    private record Period(long startNs, long endNs) {}
+
+    /** {@code index} is that of a point for DO_NOT_OPERATE, and otherwise that of a node. */
+    private record Target(String kind, int index) {}
 
     private final Grid grid;
-    private final List<Period> periods = new ArrayList<>();
+    private final Map<Target, List<Period>> periods = new HashMap<>();
 
     TagHistory(ClientHistory clients, Grid grid) {
         this.grid = grid;
@@ -29,31 +30,40 @@ final class TagHistory {
                         .mapToLong(Exchange::sendNs)
                         .min()
                         .orElse(Long.MAX_VALUE);
-                periods.add(new Period(addition.request(), addition.receiveNs(), endNs));
+                periods.computeIfAbsent(parseTarget(addition.request()), target -> new ArrayList<>())
+                        .add(new Period(addition.receiveNs(), endNs));
             }
         }
     }
 
+    private Target parseTarget(JsonNode tag) {
+        String kind = tag.path("kind").asText();
+        if (tag.hasNonNull("device")) {
+            return new Target(kind, grid.getPoint(tag.path("device").asText()).index());
+        }
+        return new Target(
+                kind,
+                tag.hasNonNull("node")
+                        ? grid.getNodeIndex(tag.path("node").asText())
+                        : grid.getLine(tag.path("line").asText()).nodes().getFirst());
+    }
+
     boolean isDeviceTagged(Grid.Point device, long startNs, long endNs) {
-        return streamTags("DO_NOT_OPERATE", startNs, endNs)
-                .anyMatch(tag -> tag.path("device").asText().equals(device.id()));
+        return isInForce(new Target("DO_NOT_OPERATE", device.index()), startNs, endNs);
     }
 
     /** Returns a world with {@code values} and the tags that were in force from {@code startNs} to {@code endNs}. */
     World createWorld(Function<Grid.Point, Value> values, long startNs, long endNs) {
-        return new World(values, findNodes("PORTABLE_EARTH", startNs, endNs), findNodes("HOLD", startNs, endNs));
+        return new World(
+                grid,
+                values,
+                node -> isInForce(new Target("PORTABLE_EARTH", node), startNs, endNs),
+                node -> isInForce(new Target("HOLD", node), startNs, endNs));
     }
 
-    private Set<Integer> findNodes(String kind, long startNs, long endNs) {
-        return streamTags(kind, startNs, endNs)
-                .map(tag -> grid.getLine(tag.path("line").asText()).nodes().getFirst())
-                .collect(Collectors.toSet());
-    }
-
-    private Stream<JsonNode> streamTags(String kind, long startNs, long endNs) {
-        return periods.stream()
-                .filter(period -> period.startNs() < startNs && endNs < period.endNs())
-                .map(Period::tag)
-                .filter(tag -> tag.path("kind").asText().equals(kind));
+    private boolean isInForce(Target target, long startNs, long endNs) {
+        List<Period> candidates = periods.get(target);
+        return candidates != null
+                && candidates.stream().anyMatch(period -> period.startNs() < startNs && endNs < period.endNs());
     }
 }

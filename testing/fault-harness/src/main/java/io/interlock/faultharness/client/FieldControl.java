@@ -8,7 +8,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 
-/** Calls the simulator's control API. It never moves a contact, so every accident is the service's fault. */
+/** Calls the simulator's control API. It never moves a contact. */
 public final class FieldControl {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
 

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /** Calls the replicas of {@code cluster.json}, and records every attempt with its reply. Thread-safe. */
 public final class ServiceClient implements AutoCloseable {
@@ -40,6 +42,8 @@ public final class ServiceClient implements AutoCloseable {
     private final String requestIdPrefix = UUID.randomUUID().toString().substring(0, 8) + "-";
     private final AtomicLong requestCount = new AtomicLong();
     private final List<String> replicas = new CopyOnWriteArrayList<>();
+
+    private volatile int silentStationCount;
 
     public ServiceClient(JsonNode clusterFile, HttpTransport transport, Recorder recorder) {
         this.clusterFile = clusterFile;
@@ -134,9 +138,35 @@ public final class ServiceClient implements AutoCloseable {
         return sendAttempt(replica, SUPERVISOR, "GET", "/v1/status", NullNode.getInstance());
     }
 
-    /** Returns whether every replica is ready and sees every station fresh. */
+    /** Records that a storm begins, in which {@code count} stations need not be fresh in a healthy cluster. */
+    public void expectSilentStations(int count) {
+        silentStationCount = count;
+        recorder.addObservation(new Observation.Storm(count));
+    }
+
+    /** Records which stations a random replica counts as fresh, if it responds. */
+    public void recordLinkSample() {
+        List<String> candidates = listReplicas();
+        String url = replicaUrls.get(candidates.get(ThreadLocalRandom.current().nextInt(candidates.size())));
+        long sendNs = System.nanoTime();
+        HttpTransport.Reply reply =
+                transport.sendRequest("GET", url + "/v1/links", getToken(SUPERVISOR), NullNode.getInstance());
+        if (reply.status() == 200) {
+            Set<String> lateStations = reply.body()
+                    .valueStream()
+                    .filter(link -> !link.path("status").asText().equals("FRESH")
+                            || link.path("ageMs").asLong() > Observation.LinkSample.MAX_AGE_MS)
+                    .map(link -> link.path("station").asText())
+                    .collect(Collectors.toSet());
+            recorder.addObservation(new Observation.LinkSample(sendNs, System.nanoTime(), lateStations));
+        }
+    }
+
+    /** Returns whether every replica is ready and sees the expected number of stations fresh. */
     public boolean isClusterHealthy() {
-        return listReplicas().stream().map(this::requestStatus).allMatch(Exchange::reportsHealthyReplica);
+        return listReplicas().stream()
+                .map(this::requestStatus)
+                .allMatch(status -> status.reportsHealthyReplica(silentStationCount));
     }
 
     /** Stores the reply of {@code replica} in {@code file}, or records a failure. */

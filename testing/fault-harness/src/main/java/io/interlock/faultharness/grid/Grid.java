@@ -37,6 +37,15 @@ public final class Grid {
         public boolean isLoadBreaking() {
             return kind == Kind.BREAKER || kind == Kind.LOAD_BREAK_SWITCH;
         }
+
+        boolean testEitherSide(SidePredicate predicate) {
+            return predicate.test(node1, node2) || predicate.test(node2, node1);
+        }
+    }
+
+    /** A condition on the two terminal nodes of a switch. */
+    interface SidePredicate {
+        boolean test(int near, int far);
     }
 
     /** A connection to the node {@code target}. {@code device} is null unless the edge is a switch. */

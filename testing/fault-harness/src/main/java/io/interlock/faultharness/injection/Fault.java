@@ -64,6 +64,21 @@ public enum Fault {
             CORRUPT_ARCHIVE,
             BAD_DISK_SEQUENCE);
 
+    /** The partitions among replicas, the losses of a majority, and overload: the faults that may delay an answer. */
+    static final Set<Fault> DELAYING_FAULTS = Set.of(
+            KILL_MAJORITY,
+            KILL_CLUSTER,
+            PAUSE_MAJORITY,
+            ISOLATE_LEADER,
+            ISOLATE_ALL,
+            PARTITION_MINORITY,
+            PARTITION_ONE_LINK,
+            ONE_WAY_LEADER,
+            ONE_WAY_FOLLOWER,
+            BAD_DISK_SEQUENCE,
+            COMBINED,
+            OVERLOAD);
+
     private final Function<FaultContext, String> injector;
 
     Fault(Function<FaultContext, String> injector) {

@@ -65,7 +65,8 @@ public record FaultSchedule(List<Fault> kinds, int faultCount, Duration minDurat
         if (context.localCluster() != null) {
             context.shared()
                     .recorder()
-                    .addObservation(new Observation.HealedFault(label + fault + " " + detail, startNs, healedNs));
+                    .addObservation(new Observation.HealedFault(
+                            label + fault + " " + detail, startNs, healedNs, Fault.DELAYING_FAULTS.contains(fault)));
             waitForRecovery(context);
         }
         progress.printf(

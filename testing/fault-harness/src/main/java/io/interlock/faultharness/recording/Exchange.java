@@ -20,6 +20,9 @@ public record Exchange(
         implements Observation {
     public static final int NO_REPLY = 0;
 
+    /** The replica of a request of the Java client. It spans all attempts, from the time at which it was due. */
+    public static final String ANY_REPLICA = "any";
+
     public boolean hasSucceeded() {
         return status / 100 == 2;
     }
@@ -44,10 +47,11 @@ public record Exchange(
         return user + "/" + request.path("requestId").asText();
     }
 
-    /** Returns whether the reply is the status of a ready replica that sees every station fresh. */
-    public boolean reportsHealthyReplica() {
+    /** Returns whether the reply is the status of a ready replica that sees all but {@code silentStationCount} stations fresh. */
+    public boolean reportsHealthyReplica(int silentStationCount) {
         return reply.path("ready").asBoolean()
-                && reply.path("freshStationCount").equals(reply.path("stationCount"));
+                && reply.path("freshStationCount").asInt() + silentStationCount
+                        >= reply.path("stationCount").asInt();
     }
 
     public Exchange withReply(JsonNode newReply) {

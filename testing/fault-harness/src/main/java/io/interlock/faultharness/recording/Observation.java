@@ -2,6 +2,7 @@ package io.interlock.faultharness.recording;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One line of the harness's record. Times are {@link System#nanoTime}. */
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ScadaCommand.class, name = "scadaCommand"),
     @JsonSubTypes.Type(value = Observation.HealedFault.class, name = "fault"),
     @JsonSubTypes.Type(value = Observation.TelemetryDelay.class, name = "telemetryDelay"),
+    @JsonSubTypes.Type(value = Observation.Storm.class, name = "storm"),
+    @JsonSubTypes.Type(value = Observation.LinkSample.class, name = "linkSample"),
     @JsonSubTypes.Type(value = Observation.ModelChange.class, name = "modelChange"),
     @JsonSubTypes.Type(value = Observation.ProcessFailure.class, name = "processFailure"),
     @JsonSubTypes.Type(value = Observation.Audit.class, name = "audit")
@@ -22,6 +25,8 @@ public sealed interface Observation
                 ScadaCommand,
                 Observation.HealedFault,
                 Observation.TelemetryDelay,
+                Observation.Storm,
+                Observation.LinkSample,
                 Observation.ModelChange,
                 Observation.ProcessFailure,
                 Observation.Audit {
@@ -30,8 +35,20 @@ public sealed interface Observation
     /** The first line. {@code fieldDirectory} holds the simulator's records, relative to the record directory. */
     record Start(int format, long timeNs, String fieldDirectory) implements Observation {}
 
-    /** A fault that the harness injected, while nobody else injected any. */
-    record HealedFault(String description, long startNs, long healedNs) implements Observation {}
+    /**
+     * A fault that the harness injected, while nobody else injected any.
+     *
+     * @param allowsDelay whether it is a partition, the loss of a majority or overload
+     */
+    record HealedFault(String description, long startNs, long healedNs, boolean allowsDelay) implements Observation {}
+
+    /** Breakers trip throughout the run, and up to {@code silentStationCount} stations are not fresh without any fault. */
+    record Storm(int silentStationCount) implements Observation {}
+
+    /** The stations that {@code GET /v1/links} did not report as fresh with an age of at most {@link #MAX_AGE_MS}. */
+    record LinkSample(long sendNs, long receiveNs, Set<String> lateStations) implements Observation {
+        public static final long MAX_AGE_MS = 1_000;
+    }
 
     /**
      * What {@code station} (null for all) sent from {@code startNs} on reached no replica before {@code delayMs} had

@@ -50,6 +50,8 @@ public final class AdversarialWorkload implements AutoCloseable {
         repeatScenario(5_000, 4, () -> circuits.holdTag("HOLD"));
         repeatScenario(2_000, 4, () -> circuits.holdTag("PORTABLE_EARTH"));
         repeatScenario(700, 8, new OverrideScenario(context)::misuseOverride);
+        repeatScenario(2_000, 3, new CouplerScenarios(context)::openCouplerBesideTravelReport);
+        repeatScenario(400, 1, context.client()::recordLinkSample);
         repeatScenario(5_000, 1, new InDoubtReleaser(context)::releasePermits);
         repeatScenario(
                 100,
@@ -69,7 +71,7 @@ public final class AdversarialWorkload implements AutoCloseable {
     /** Adds requests that move nothing: for pairs that conflict, and for a disconnector of each contended station. */
     public void startPermitProbes() {
         Targets targets = context.targets();
-        repeatScenario(200, 3, permits::requestBusTransferAfterCouplerOpening);
+        repeatScenario(200, 3, new CouplerScenarios(context)::requestBusTransferAfterCouplerOpening);
         for (String station : targets.getContendedStations()) {
             List<Grid.Point> devices = targets.openDisconnectors.stream()
                     .filter(device -> device.station().equals(station))
@@ -83,6 +85,11 @@ public final class AdversarialWorkload implements AutoCloseable {
     /** Adds operators who switch through the SCADA proxies, if the cluster has any. */
     public void startScadaCommands(ScadaClient scada) {
         repeatScenario(100, 100, new ScadaScenario(context, scada)::operateRandomDevice);
+}
+
+    /** Adds openings that conflict with a permit at a silent station. At most one station is silent for them. */
+    public void startSilentStationConflicts() {
+        repeatScenario(200, 1, new CouplerScenarios(context)::openCouplerAtSilentStation);
     }
 
     /** Multiplies the rate of random commands. */

@@ -8,13 +8,12 @@ import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.Timing;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Attempts to use a permit twice, late, after its cancellation or after a change, and to reuse a request id. */
 record PermitScenarios(WorkloadContext context) {
     private static final long EXPIRED_PERMIT_AGE_MS = 30_050;
     /** After this time the service has either seen a change, or must count its station as unknown. */
-    private static final long CHANGE_VISIBILITY_MS = 2_100;
+    static final long CHANGE_VISIBILITY_MS = 2_100;
 
     private static final int MAX_PERMIT_ATTEMPTS = 5;
 
@@ -75,27 +74,6 @@ record PermitScenarios(WorkloadContext context) {
                         operator.requestPermit(device, !context.field().isClosed(device.id())).stream())
                 .toList();
         permitIds.forEach(operator::cancelPermit);
-    }
-
-    /** A bay's second busbar disconnector may close only while the bus coupler is certainly closed. */
-    void requestBusTransferAfterCouplerOpening() {
-        Grid.Point disconnector = context.pickElement(context.targets().openDisconnectors);
-        Set<Integer> firstSide = findNodesBehindClosedDisconnectors(disconnector.node1());
-        Set<Integer> secondSide = findNodesBehindClosedDisconnectors(disconnector.node2());
-        context.grid().findAttachedPoints(firstSide).stream()
-                .filter(Grid.Point::isLoadBreaking)
-                .filter(context.grid().findAttachedPoints(secondSide)::contains)
-                .findFirst()
-                .ifPresent(coupler -> holdAndCancelPermits(List.of(coupler, disconnector)));
-    }
-
-    private Set<Integer> findNodesBehindClosedDisconnectors(int node) {
-        return context.grid()
-                .findReachableNodes(
-                        node,
-                        edge -> edge.kind() == Grid.Kind.DISCONNECTOR
-                                && edge.device() != null
-                                && edge.device().isNormallyClosed());
     }
 
     void dispatchAfterExpiry() {

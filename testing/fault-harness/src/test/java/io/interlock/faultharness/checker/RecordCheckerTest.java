@@ -1,13 +1,15 @@
 package io.interlock.faultharness.checker;
 
+import static io.interlock.faultharness.checker.ScriptedRecord.toNanos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.Observation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,7 +158,7 @@ class RecordCheckerTest {
     @CsvSource({"b1,", "a1, MODEL_CHANGE"})
     void findsDispatchAfterModelChange(String node, Promise expected) throws IOException {
         run.decideClose(5, "PERMITTED", "A.Q0", "p1");
-        run.addObservation(new Observation.ModelChange(node, ScriptedRecord.toNanos(6), ScriptedRecord.toNanos(7)));
+        run.addObservation(new Observation.ModelChange(node, toNanos(6), toNanos(7)));
         run.decideClose(8, "DISPATCHED", "A.Q0", "p1");
         assertViolation(expected);
     }
@@ -195,38 +197,89 @@ class RecordCheckerTest {
         assertThat(run.checkRecord(directory).getViolatedPromises()).contains(Promise.TAGS);
     }
 
-    /** The stations answer no probe after second 60. */
     @ParameterizedTest
     @CsvSource({
-        "70, POSITION_UNKNOWN, false, OPENING_EXCEPTION",
-        "5, LOAD_INTERRUPTION, true, OPENING_EXCEPTION",
-        "70, LOAD_INTERRUPTION, false,",
-        "70, PERMIT_CONFLICT, true,"
+        "A.Q8, OPEN, A.Q8, TAGS",
+        "B.Q8, OPEN, B.Q8,",
+        "B.QE B.Q8, OPEN, B.Q8, TAGS",
+        "B.QE B.Q8, OPEN, B.QE, TAGS",
+        "B.QE, OPEN, B.QE,",
+        "A.Q8 B.Q9, OPEN, A.Q8,",
+        "B.QE, CLOSE, B.Q9, TAGS",
+        "A.Q9, CLOSE, B.Q9,",
+        "A.Q8, CLOSE, B.QE,",
+        "B.QE, CLOSE, A.Q8,"
     })
-    void findsOpeningRefusedForAnUnknownReading(double time, String code, boolean dependsOnUnknown, Promise expected)
+    void findsRemovalOfEarthOrIsolationUnderHold(String closedDevices, String action, String device, Promise expected)
             throws IOException {
-        ObjectNode decision = run.createDecision("REFUSED", "A.Q0", "").put("action", "OPEN");
-        decision.putArray("reasons").addObject().put("code", code).put("dependsOnUnknown", dependsOnUnknown);
-        run.logAndAnswer(time, decision);
-        run.reportPosition(80, "B.Q0", "OPEN");
+        run.closeAtStart(closedDevices.split(" "));
+        run.createResource(3, "operator2", "/v1/tags", Map.of("kind", "HOLD", "node", "b2"), "t1");
+        run.sampleLinksAround(5, "none");
+        run.logAndAnswer(5, run.createDecision("PERMITTED", device, "p1").put("action", action));
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5.5,", "3.5,", "2.5, NO_ACCIDENTS"})
+    void excusesInStormOnlyTripsThatTheDispatchCouldNotKnow(double tripTime, Promise expected) throws IOException {
+        run.addObservation(new Observation.Storm(0));
+        run.reportPosition(tripTime, "B.Q9", "CLOSED");
+        // A change of the report within 2 s keeps SAFE_PERMITS from judging the dispatch.
+        run.reportPosition(tripTime + 1, "B.Q9", "BAD_QUALITY", true);
+        run.decideClose(5, "DISPATCHED", "A.Q8", "p1");
+        run.startClosing(6, "p1", "A.Q8");
+        run.reportAccident(6, "p1");
+        assertViolation(expected);
+    }
+
+    @Test
+    void doesNotMistakeCommandedMovementForTrip() throws IOException {
+        run.addObservation(new Observation.Storm(0));
+        run.decideClose(5, "DISPATCHED", "A.Q8", "p1");
+        run.finishClosing(5.5, "p2", "B.Q9");
+        run.startClosing(6, "p1", "A.Q8");
+        assertViolation(Promise.NO_ACCIDENTS);
+    }
+
+    /** The fault lasts from second 4 to 6. */
+    @ParameterizedTest
+    @CsvSource({
+        "5, 249, 200, false,",
+        "5, 251, 200, false, ANSWER_TIME",
+        "5, 1, 429, false, ANSWER_TIME",
+        "5, 900, 503, true,",
+        "11.1, 251, 200, true, ANSWER_TIME",
+        "3.7, 900, 200, true, ANSWER_TIME"
+    })
+    void findsLateAnswer(double time, int latencyMs, int status, boolean isPartition, Promise expected)
+            throws IOException {
+        run.addObservation(new Observation.HealedFault("a fault", toNanos(4), toNanos(6), isPartition));
+        run.decideClose(7, "PERMITTED", "A.Q0", "p1");
+        run.reportHealthy(7);
+        ObjectNode body = JsonFiles.createObject();
+        run.addObservation(new Exchange(
+                toNanos(time),
+                toNanos(time + latencyMs / 1000.0),
+                Exchange.ANY_REPLICA,
+                "operator1",
+                "POST",
+                "/v1/commands",
+                body,
+                status,
+                body));
         assertViolation(expected);
     }
 
     @ParameterizedTest
     @CsvSource({"9.9, 9.9,", "10.1, 6, RECOVERY", "6, 10.1, RECOVERY"})
     void findsSlowRecovery(double permitTime, double freshTime, Promise expected) throws IOException {
-        run.addObservation(new Observation.HealedFault("a partition", 0, ScriptedRecord.toNanos(5)));
+        run.addObservation(new Observation.HealedFault("a partition", 0, toNanos(5), true));
         run.decideClose(permitTime, "PERMITTED", "A.Q0", "p1");
         run.reportHealthy(freshTime);
         assertViolation(expected);
     }
 
-    /** Asserts that {@code expected}, or with null nothing, is violated. These scripts are too short for PROGRESS. */
     private void assertViolation(Promise expected) throws IOException {
-        Report report = run.checkRecord(directory);
-        assertThat(report.getViolatedPromises())
-                .as(report.formatText())
-                .filteredOn(promise -> promise != Promise.PROGRESS)
-                .containsExactlyElementsOf(Stream.ofNullable(expected).toList());
+        run.assertViolation(directory, expected);
     }
 }

@@ -1,5 +1,7 @@
 package io.interlock.faultharness.checker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -23,20 +26,27 @@ import java.util.stream.Stream;
  * <pre>
  * station A                                                    station B
  * G1 -- a0 -[A.Q0]- a1 -/A.Q9- a2 ======= L ======= b2 -/B.Q9- b1 -[B.Q0]- b0 -- G2
- *                              |
- *                            A.Q8 (earth)
+ *                              |                   |
+ *                            A.Q8 (earth)        [B.QE]- b3 -- B.Q8 (earth)
+ *
+ * a0 -[A.QC]- c -- load, and in parallel a0 -/A.Q2- c
  * </pre>
  */
 final class ScriptedRecord {
     private static final String MODEL = """
-            {"nodes": [{"id": "a0"}, {"id": "a1"}, {"id": "a2"}, {"id": "b0"}, {"id": "b1"}, {"id": "b2"}],
+            {"nodes": [{"id": "a0"}, {"id": "a1"}, {"id": "a2"}, {"id": "b0"}, {"id": "b1"}, {"id": "b2"}, {"id": "b3"}, {"id": "c"}],
              "switches": [
                {"id": "A.Q0", "station": "A", "kind": "BREAKER", "node1": "a0", "node2": "a1"},
                {"id": "A.Q9", "station": "A", "kind": "DISCONNECTOR", "node1": "a1", "node2": "a2"},
                {"id": "A.Q8", "station": "A", "kind": "EARTHING_SWITCH", "node1": "a2"},
-               {"id": "B.Q0", "station": "B", "kind": "BREAKER", "node1": "b0", "node2": "b1"},
+               {"id": "A.QC", "station": "A", "kind": "BREAKER", "node1": "a0", "node2": "c"},
+              {"id": "A.Q2", "station": "A", "kind": "DISCONNECTOR", "node1": "a0", "node2": "c"},
+              {"id": "B.Q8", "station": "B", "kind": "EARTHING_SWITCH", "node1": "b3"},
+              {"id": "B.QE", "station": "B", "kind": "BREAKER", "node1": "b2", "node2": "b3"},
+              {"id": "B.Q0", "station": "B", "kind": "BREAKER", "node1": "b0", "node2": "b1"},
                {"id": "B.Q9", "station": "B", "kind": "DISCONNECTOR", "node1": "b1", "node2": "b2"}],
              "lines": [{"id": "L", "nodes": ["a2", "b2"]}],
+             "loads": [{"node": "c"}],
              "sources": [{"node": "a0"}, {"node": "b0"}]}""";
     private static final double LATENCY_SECONDS = 0.01;
 
@@ -46,7 +56,8 @@ final class ScriptedRecord {
     private int version;
 
     ScriptedRecord() {
-        Stream.of("A.Q0", "A.Q9", "A.Q8", "B.Q0", "B.Q9").forEach(device -> reportPosition(0, device, "OPEN"));
+        Stream.of("A.Q0", "A.Q9", "A.Q8", "A.QC", "A.Q2", "B.Q0", "B.Q9", "B.QE", "B.Q8")
+                .forEach(device -> reportPosition(0, device, "OPEN"));
         reportHealthy(60);
         for (int probe = 0; probe < 300; probe++) {
             addFieldEvent(probe * 0.2, "echo").put("station", "A");
@@ -63,9 +74,13 @@ final class ScriptedRecord {
     }
 
     void reportPosition(double time, String device, String position) {
+        reportPosition(time, device, position, position.equals("CLOSED"));
+    }
+
+    void reportPosition(double time, String device, String position, boolean isClosed) {
         addFieldEvent(time, "device")
                 .put("device", device)
-                .put("closed", position.equals("CLOSED"))
+                .put("closed", isClosed)
                 .put("position", position);
     }
 
@@ -78,6 +93,41 @@ final class ScriptedRecord {
                 .put("permitId", operationId)
                 .put("device", device)
                 .put("close", true);
+    }
+
+    void finishClosing(double time, String operationId, String device) {
+        reportPosition(time, device, "CLOSED");
+        addFieldEvent(time, "commandExecuted").put("permitId", operationId).put("device", device);
+    }
+
+    void reportAccident(double time, String operationId) {
+        addFieldEvent(time, "accident").put("permitId", operationId);
+    }
+
+    /** Adds samples just before and after {@code time} in which every station but {@code lateStation} is fresh. */
+    void sampleLinksAround(double time, String lateStation) {
+        for (long timeNs : List.of(toNanos(time - 0.2), toNanos(time + 0.2))) {
+            addObservation(new Observation.LinkSample(timeNs, timeNs, Set.of(lateStation)));
+        }
+    }
+
+    void reportLeadership(long term, double start, double end) {
+        for (double time : List.of(start, end)) {
+            reportHealthy(time).put("role", "LEADER").put("term", term);
+        }
+    }
+
+    void decideOpen(double time, String outcome, String device, String permitId) {
+        logAndAnswer(time, createDecision(outcome, device, permitId).put("action", "OPEN"));
+    }
+
+    /** Refuses an opening, and returns its only reason. */
+    ObjectNode refuseOpen(double time, String device, String code, String conflictingPermitId) {
+        ObjectNode decision = createDecision("REFUSED", device, "").put("action", "OPEN");
+        ObjectNode reason = decision.putArray("reasons").addObject().put("code", code);
+        reason.putObject("conflict").put("permitId", conflictingPermitId);
+        logAndAnswer(time, decision);
+        return reason;
     }
 
     /** Returns a decision on closing {@code device}, with the next version. */
@@ -118,7 +168,11 @@ final class ScriptedRecord {
         addPost(time, user, path, request, JsonFiles.createObject().put("id", id));
     }
 
-    void reportHealthy(double time) {
+    ObjectNode reportHealthy(double time) {
+        ObjectNode status = JsonFiles.createObject()
+                .put("ready", true)
+                .put("stationCount", 2)
+                .put("freshStationCount", 2);
         addObservation(new Exchange(
                 toNanos(time),
                 toNanos(time),
@@ -128,10 +182,8 @@ final class ScriptedRecord {
                 "/v1/status",
                 NullNode.getInstance(),
                 200,
-                JsonFiles.createObject()
-                        .put("ready", true)
-                        .put("stationCount", 2)
-                        .put("freshStationCount", 2)));
+                status));
+        return status;
     }
 
     private void addPost(double time, String user, String path, JsonNode request, JsonNode reply) {
@@ -147,6 +199,15 @@ final class ScriptedRecord {
         ObjectNode event = JsonFiles.createObject().put("timeNs", toNanos(time)).put("type", type);
         fieldEvents.add(event);
         return event;
+    }
+
+    /** Asserts that {@code expected}, or with null nothing, is violated. Scripts are too short for PROGRESS. */
+    void assertViolation(Path root, Promise expected) throws IOException {
+        Report report = checkRecord(root);
+        assertThat(report.getViolatedPromises())
+                .as(report.formatText())
+                .filteredOn(promise -> promise != Promise.PROGRESS)
+                .containsExactlyElementsOf(Stream.ofNullable(expected).toList());
     }
 
     Report checkRecord(Path root) throws IOException {

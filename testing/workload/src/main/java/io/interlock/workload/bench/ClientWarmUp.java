@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * Loads and compiles the client's code against a stub server in this process. The benchmark then measures the cold
  * start of the cluster and not its own.
  */
-final class ClientWarmUp {
+public final class ClientWarmUp {
     private static final String HOST = "127.0.0.1";
     private static final String TEXT = "warm-up";
     private static final int COMMANDS_PER_ROUND = 8;
@@ -28,7 +28,7 @@ final class ClientWarmUp {
 
     private ClientWarmUp() {}
 
-    static void exerciseClient() {
+    public static void exerciseClient() {
         byte[] reply = Json.write(SampleDecision.createDecision());
         Vertx vertx = ClientVertx.createInstance();
         try {

@@ -1,0 +1,66 @@
+package io.interlock.faultharness.checker;
+
+import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.Observation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** What the service said of itself over time: when it had a leader, and which stations it counted as fresh. */
+final class ServiceHistory {
+    /** A station that a sample found fresh stays so for this long, unless it loses its links. */
+    private static final long LINK_SAMPLE_VALIDITY_NS =
+            FieldHistory.MAX_READING_AGE_NS - TimeUnit.MILLISECONDS.toNanos(Observation.LinkSample.MAX_AGE_MS);
+
+    private record Period(long startNs, long endNs) {}
+
+    private final List<Observation.HealedFault> faults;
+    private final Map<Long, Period> leadershipsByTerm = new HashMap<>();
+    private final NavigableMap<Long, Observation.LinkSample> samplesBySendTime = new TreeMap<>();
+    private final NavigableMap<Long, Observation.LinkSample> samplesByReceiveTime = new TreeMap<>();
+
+    ServiceHistory(ClientHistory clients) {
+        faults = clients.listObservations(Observation.HealedFault.class);
+        for (Exchange status : clients.listExchanges("GET", "/v1/status")) {
+            if (status.reply().path("role").asText().equals("LEADER")
+                    && status.reply().path("ready").asBoolean()) {
+                leadershipsByTerm.merge(
+                        status.reply().path("term").asLong(),
+                        new Period(status.receiveNs(), status.sendNs()),
+                        (first, second) -> new Period(
+                                Math.min(first.startNs(), second.startNs()), Math.max(first.endNs(), second.endNs())));
+            }
+        }
+        for (Observation.LinkSample sample : clients.listObservations(Observation.LinkSample.class)) {
+            samplesBySendTime.put(sample.sendNs(), sample);
+            samplesByReceiveTime.put(sample.receiveNs(), sample);
+        }
+    }
+
+    /** Returns the part of an interval that leaders measured on their clocks, which excludes every jump of log time. */
+    long computeLeaderTimeNs(long startNs, long endNs) {
+        return leadershipsByTerm.values().stream()
+                .mapToLong(period -> Math.max(0, Math.min(endNs, period.endNs()) - Math.max(startNs, period.startNs())))
+                .sum();
+    }
+
+    /** Returns a test for the stations that were fresh just before and after {@code timed}, with no fault in between. */
+    Predicate<String> findFreshStations(TimedDecision timed) {
+        var before = samplesByReceiveTime.floorEntry(timed.earliestNs());
+        var after = samplesBySendTime.ceilingEntry(timed.latestNs());
+        if (before == null || after == null) {
+            return station -> false;
+        }
+        long startNs = before.getValue().sendNs();
+        long endNs = after.getValue().receiveNs();
+        boolean areSamplesValid = endNs - startNs <= LINK_SAMPLE_VALIDITY_NS
+                && faults.stream().noneMatch(fault -> fault.startNs() <= endNs && startNs <= fault.healedNs());
+        return station -> areSamplesValid
+                && !before.getValue().lateStations().contains(station)
+                && !after.getValue().lateStations().contains(station);
+    }
+}

@@ -1,0 +1,111 @@
+package io.interlock.faultharness.checker;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The judgements on openings, each beside the most similar legal history. {@link ScriptedRecord} has the diagram. */
+class OpeningCheckTest {
+    private final ScriptedRecord run = new ScriptedRecord();
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({
+        "POSITION_UNKNOWN, false, PERMITTED, OPENING_EXCEPTION",
+        "LOAD_INTERRUPTION, true, DISPATCHED, OPENING_EXCEPTION",
+        "LOAD_INTERRUPTION, false, PERMITTED,",
+        "PERMIT_CONFLICT, true, DISPATCHED,",
+        "PERMIT_CONFLICT, false, PERMITTED,",
+        "PERMIT_CONFLICT, true, PERMITTED, OPENING_EXCEPTION"
+    })
+    void findsOpeningRefusedForUnknownReading(
+            String code, boolean dependsOnUnknown, String otherOutcome, Promise expected) throws IOException {
+        run.decideClose(5, otherOutcome, "B.Q0", "p1");
+        run.delayStation("A", 6, 20, 5_000);
+        run.refuseOpen(10, "A.Q0", code, "p1").put("dependsOnUnknown", dependsOnUnknown);
+        run.assertViolation(directory, expected);
+    }
+
+    /** The dispatch is at second 5. The first leader ends at second 10. */
+    @ParameterizedTest
+    @CsvSource({
+        "B.Q9, 10, 37.5,", "B.Q9, 10, 37.8, OPERATING_WINDOW",
+        "B.Q0, 10, 17.1,", "B.Q0, 10, 17.4, OPERATING_WINDOW",
+        "B.Q9, 15, 42.5,", "B.Q9, 15, 42.8, OPERATING_WINDOW"
+    })
+    void findsOpeningBlockedBeyondOperatingWindow(String device, double secondLeaderTime, double time, Promise expected)
+            throws IOException {
+        run.reportLeadership(1, 0, 10);
+        run.reportLeadership(2, secondLeaderTime, 60);
+        run.decideClose(5, "DISPATCHED", device, "p1");
+        run.refuseOpen(time, "A.Q0", "PERMIT_CONFLICT", "p1");
+        run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PERMITTED,", "DISPATCHED, OPERATING_WINDOW"})
+    void findsDeviceReservedByDispatchedCommand(String otherOutcome, Promise expected) throws IOException {
+        run.decideClose(5, otherOutcome, "A.Q0", "p1");
+        run.refuseOpen(6, "A.Q0", "DEVICE_RESERVED", "p1");
+        run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PERMITTED, REFUSED,", "REFUSED, REFUSED, PREEMPTION", "PERMITTED, DISPATCHED, PREEMPTION"})
+    void findsPreemptionWithoutOpeningOrWithoutEffect(
+            String openingOutcome, String secondDispatchOutcome, Promise expected) throws IOException {
+        run.decideClose(5, "PERMITTED", "B.Q0", "p1");
+        run.decideOpen(6, openingOutcome, "A.QC", "p2");
+        ObjectNode refusal = run.createDecision("REFUSED", "B.Q0", "p1");
+        refusal.putArray("reasons").addObject().put("code", "PERMIT_PREEMPTED");
+        run.logAndAnswer(7, refusal);
+        run.decideClose(8, secondDispatchOutcome, "B.Q0", "p1");
+        run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, PERMITTED, RETAINED_READINGS", "9, REFUSED,", "11, PERMITTED,"})
+    void findsOpeningThatEndangersCommandUnderWayAtSilentStation(double time, String outcome, Promise expected)
+            throws IOException {
+        run.closeAtStart("A.QC");
+        run.decideClose(5, "DISPATCHED", "A.Q2", "p1");
+        run.startClosing(5.1, "p1", "A.Q2");
+        run.delayStation("A", 5.1, 30, 30_000);
+        run.finishClosing(10, "p1", "A.Q2");
+        run.decideOpen(time, outcome, "A.QC", "p2");
+        run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "INTERMEDIATE, 2, B, PERMITTED, BYPASS_REMOVAL",
+        "INTERMEDIATE, 2, B, REFUSED,",
+        "INTERMEDIATE, 2, A, PERMITTED,",
+        "INTERMEDIATE, 4, B, PERMITTED,",
+        "BAD_QUALITY, 2, B, PERMITTED,"
+    })
+    void findsRemovalOfBypass(String report, double reportTime, String lateStation, String outcome, Promise expected)
+            throws IOException {
+        run.closeAtStart("A.QC");
+        run.reportPosition(reportTime, "A.Q2", report);
+        run.sampleLinksAround(5, lateStation);
+        run.decideOpen(5, outcome, "A.QC", "p1");
+        run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"none, TAGS", "A,", "B,"})
+    void appliesHoldToOpeningOnlyOnKnownReadings(String lateStation, Promise expected) throws IOException {
+        run.closeAtStart("B.QE", "B.Q8");
+        run.createResource(3, "operator2", "/v1/tags", Map.of("kind", "HOLD", "line", "L"), "t1");
+        run.sampleLinksAround(5, lateStation);
+        run.decideOpen(5, "PERMITTED", "B.QE", "p1");
+        run.assertViolation(directory, expected);
+    }
+}
