@@ -20,24 +20,6 @@ class ExchangeStatisticsTest {
     private static final Request COMMAND = new Request.Command("r", "Q", Action.OPEN, false, null, false);
     private static final List<Reason> REASONS =
             List.of(Reason.of(ReasonCode.TAGGED, "first"), Reason.of(ReasonCode.TAGGED, "second"));
-    private static final Decision REFUSAL = new Decision(
-            "d",
-            Outcome.REFUSED,
-            1,
-            null,
-            REASONS,
-            List.of(),
-            false,
-            0,
-            "u",
-            "r",
-            "A",
-            "Q",
-            Action.OPEN,
-            false,
-            null,
-            List.of(),
-            null);
 
     private final ExchangeStatistics statistics = new ExchangeStatistics();
 
@@ -70,14 +52,58 @@ class ExchangeStatisticsTest {
         assertThat(statistics.summarizeLatencies().longestGapMs()).isEqualTo(80);
     }
 
+    @Test
+    void countsBlockedOpeningOnceAndMeasuresItsWholeWait() {
+        Decision blocked = createDecision(List.of(Reason.of(ReasonCode.PERMIT_CONFLICT, "conflict")));
+        recordExchange(Exchange.Purpose.EMERGENCY_OPENING, 0, 1, 200, createDecision(REASONS));
+        recordExchange(Exchange.Purpose.EMERGENCY_OPENING, 1000, 1001, 200, blocked);
+        recordExchange(Exchange.Purpose.REPEATED_OPENING, 7999, 8000, 200, blocked);
+        recordExchange(Exchange.Purpose.REPEATED_OPENING, 8200, 8201, 200, createDecision(List.of()));
+
+        assertThat(statistics.summarizeOpenings())
+                .isEqualTo(new BenchReport.Openings(2, 1, 0, 1, Map.of("PERMIT_CONFLICT", 1L), 7000));
+    }
+
     private void recordExchange(long scheduledTimeMs, long answerTimeMs, int status) {
-        statistics.recordExchange(new Exchange(
+        recordExchange(
                 Exchange.Purpose.COMMAND,
+                scheduledTimeMs,
+                answerTimeMs,
+                status,
+                status == 200 ? createDecision(REASONS) : null);
+    }
+
+    private void recordExchange(
+            Exchange.Purpose purpose, long scheduledTimeMs, long answerTimeMs, int status, Decision reply) {
+        statistics.recordExchange(new Exchange(
+                purpose,
                 "u",
                 COMMAND,
                 TimeUnit.MILLISECONDS.toNanos(scheduledTimeMs),
                 TimeUnit.MILLISECONDS.toNanos(answerTimeMs),
                 status,
-                status == 200 ? REFUSAL : null));
+                reply));
+    }
+
+    private static Decision createDecision(List<Reason> reasons) {
+        Outcome outcome = reasons.isEmpty() ? Outcome.DISPATCHED : Outcome.REFUSED;
+        return new Decision(
+                "d",
+                outcome,
+                1,
+                null,
+                reasons,
+                List.of(),
+                false,
+                0,
+                "u",
+                "r",
+                "A",
+                "Q",
+                Action.OPEN,
+                false,
+                null,
+                List.of(),
+                null);
     }
 }
