@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,7 +21,7 @@ class DemoAndBenchTest {
     @Test
     void demoShowsEveryExpectedOutcome() {
         assertThat(Cli.runSuccessfully("demo", "--stations", 40))
-                .contains("EARTH_NOT_ISOLATED", "kill -9", "Every outcome was as expected");
+                .contains("EARTH_NOT_ISOLATED", "PERMIT_PREEMPTED", "kill -9", "Every outcome was as expected");
     }
 
     @Test
@@ -42,10 +43,30 @@ class DemoAndBenchTest {
         assertThat(result.output()).contains("--cluster cannot be combined with --rules");
     }
 
-    private JsonNode runBench(Map<String, String> ruleModes, int expectedExitCode) throws IOException {
+    @Test
+    void restorationOpensInEmergenciesAndRespectsTags() throws IOException {
+        JsonNode report = runBench(Map.of(), 0, "--scenario=restoration", "--holds=50", "--tags=100");
+
+        assertThat(report.at("/emergencyOpenings/dispatchedCount").asInt()).isPositive();
+        assertThat(report.at("/outcomes/dispatchedCount").asInt()).isPositive();
+        assertThat(report.at("/outcomes/refusalsByReason/TAGGED").asInt()).isPositive();
+        assertThat(report.at("/replicaLoad/meanStaleStationCount").asDouble()).isPositive();
+        assertThat(report.at("/replicaLoad/longestRequestMs").asDouble()).isPositive();
+    }
+
+    @Test
+    void benchRejectsRestorationOptionWithoutTheScenario() {
+        Cli.Result result = Cli.runCommand("bench", "--silent", "50");
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.output()).contains("--scenario restoration is required for --silent");
+    }
+
+    private JsonNode runBench(Map<String, String> ruleModes, int expectedExitCode, String... options)
+            throws IOException {
         Path rulesFile = directory.resolve("rules.json");
         Json.write(rulesFile, Map.of("modes", ruleModes));
-        Cli.Result result = Cli.runCommand(
+        Stream<Object> arguments = Stream.of(
                 "bench",
                 "--stations=40",
                 "--update-rate=5000",
@@ -54,6 +75,8 @@ class DemoAndBenchTest {
                 "--json",
                 "--rules",
                 rulesFile);
+        Cli.Result result =
+                Cli.runCommand(Stream.concat(arguments, Stream.of(options)).toArray());
         assertThat(result.exitCode()).as(result.output()).isEqualTo(expectedExitCode);
         return Json.getMapper()
                 .readTree(result.output().substring(result.output().indexOf('{')));

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletionException;
 public final class Demo {
     private static final int FAST_TRAVEL_TIME_PERCENT = 15;
     private static final String LAGGING_STATION = "S3";
+    private static final String SILENT_STATION = "S1";
     private static final int LAG_MS = 3000;
 
     private final SimulatorClient simulator;
@@ -59,6 +60,7 @@ public final class Demo {
             showRacingTies();
             showLaggingLink();
             showOpeningException();
+            showPreemption();
             showOverride();
             scadaScene.showProxy();
             stormScene.showLeaderKill();
@@ -106,18 +108,13 @@ public final class Demo {
         narrator.printText(actions.getStationName(LAGGING_STATION)
                 + " still sends a steady stream, and it says that its end of L1 is open. But the readings are"
                 + " older than 2 s, so a second earth on L1 cannot rely on them.");
-        waitUntil(
-                () -> listLinks().stream()
-                        .anyMatch(link -> link.station().equals(LAGGING_STATION) && isOlderThan(link, LAG_MS)),
-                "the link to fall behind");
+        waitUntilLinkIsLate(LAGGING_STATION);
         actions.expectRefusal(CLOSE, "S2.132.L1.Q8", ReasonCode.EARTH_NOT_ISOLATED);
     }
 
     private void showOpeningException() {
         narrator.startScene("The one exception: opening a breaker");
-        narrator.printText(
-                "Nothing can be closed at the lagging station. A breaker there can still be opened, unless that could"
-                        + " endanger another outstanding permit.");
+        narrator.printText("Nothing can be closed at the lagging station. A breaker there can still be opened.");
         actions.expectRefusal(CLOSE, "S3.132.L1.Q0", ReasonCode.POSITION_UNKNOWN);
         String breaker = actions.findBreaker(LAGGING_STATION + ".132.T", List.of());
         String permitId = actions.dispatchCommand(OPEN, breaker, null);
@@ -128,6 +125,31 @@ public final class Demo {
         actions.waitUntilCompleted(permitId);
         waitForCurrentReadings();
         actions.operateDevices(CLOSE, "S2.132.L1.Q8");
+    }
+
+    private void showPreemption() {
+        narrator.startScene("An opening outranks a permit at a silent station");
+        narrator.printText(
+                "An operator gets a permit to move a bay at %s to the other busbar. That is safe only while the bus coupler is closed."
+                        .formatted(actions.getStationName(SILENT_STATION)));
+        String bay = SILENT_STATION + ".132.L1";
+        String disconnector = bay + (simulator.getDeviceState(bay + ".Q1").closed() ? ".Q2" : ".Q1");
+        String permitId = actions.expectPermit(actions.submitCommand(SECOND_OPERATOR, CLOSE, disconnector, null)
+                .join());
+
+        simulator.updateStation(SILENT_STATION, new StationUpdate(true, null));
+        waitUntilLinkIsLate(SILENT_STATION);
+        narrator.printText(
+                "The station falls silent, and a second operator must open that coupler now. The opening does not wait for the permit: it voids it.");
+        String coupler = SILENT_STATION + ".132.BC.Q0";
+        String openingPermitId = actions.dispatchCommand(OPEN, coupler, null);
+        actions.expectRefusal(actions.dispatchPermit(SECOND_OPERATOR, permitId), ReasonCode.PERMIT_PREEMPTED);
+
+        narrator.printText("The station reports again, and the coupler is returned to service.");
+        simulator.updateStation(SILENT_STATION, new StationUpdate(false, null));
+        actions.waitUntilCompleted(openingPermitId);
+        waitForCurrentReadings();
+        actions.operateDevices(CLOSE, coupler);
     }
 
     private void showOverride() {
@@ -156,6 +178,13 @@ public final class Demo {
         narrator.printAnswer(
                 SECOND_OPERATOR, "approve the override", approved.state().name(), true, "for one command");
         actions.waitUntilCompleted(actions.dispatchCommand(OPEN, breaker, override.id()));
+    }
+
+    private void waitUntilLinkIsLate(String station) {
+        waitUntil(
+                () -> listLinks().stream()
+                        .anyMatch(link -> link.station().equals(station) && isOlderThan(link, LAG_MS)),
+                "the link of " + station + " to fall behind");
     }
 
     /** Waits until every station has proven its readings after this call, so that no change is still on its way. */

@@ -117,14 +117,17 @@ final class OperatorActions {
         Answer request =
                 submitCommand(FIRST_OPERATOR, action, device, overrideId).join();
         String permitId = getPermitId(request);
-        Answer dispatch = measureLatency(
-                        System.nanoTime(), getSession(FIRST_OPERATOR).dispatchPermit(permitId))
-                .join();
+        Answer dispatch = dispatchPermit(FIRST_OPERATOR, permitId);
         requireOutcome(
                 dispatch.decision().outcome() == Outcome.DISPATCHED,
                 "a dispatch for " + device + ", but got " + getMessages(dispatch));
         printAnswer(new Answer(request.decision(), request.latency() + ", dispatched in " + dispatch.latency()));
         return permitId;
+    }
+
+    Answer dispatchPermit(String user, String permitId) {
+        return measureLatency(System.nanoTime(), getSession(user).dispatchPermit(permitId))
+                .join();
     }
 
     void waitUntilCompleted(String permitId) {
