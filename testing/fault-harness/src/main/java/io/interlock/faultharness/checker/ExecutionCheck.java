@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record ExecutionCheck(RunHistory run, Report report) {
     private static final String IEC_104_ID_PREFIX = "iec104-";
     /** The delivery window of 2 s, on a station clock whose last reading is up to 2 s old. */
-    private static final long MAX_DELIVERY_NS = TimeUnit.SECONDS.toNanos(4);
+    static final long MAX_DELIVERY_NS = TimeUnit.SECONDS.toNanos(4);
 
     private static final long PROXY_DELIVERY_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long IEC_104_SELECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);

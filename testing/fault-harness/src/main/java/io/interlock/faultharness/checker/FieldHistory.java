@@ -133,6 +133,10 @@ final class FieldHistory {
         return accidents;
     }
 
+    boolean hasAccepted(String permitId) {
+        return acceptTimesNs.containsKey(permitId);
+    }
+
     /** Returns the time at which the command of {@code permitId} reached its end position. */
     Optional<Long> findEndTimeNs(String permitId) {
         return Optional.ofNullable(endTimesNs.get(permitId));

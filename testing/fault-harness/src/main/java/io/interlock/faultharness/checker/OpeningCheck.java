@@ -8,11 +8,12 @@ import java.util.stream.Stream;
 
 /** Checks that the opening of a load-breaking device is refused or delayed only where the exception allows that. */
 record OpeningCheck(RunHistory run, Report report) {
-    /** The latest delivery of 2 s, and the longest operating time. */
-    private static final double BREAKER_WINDOW_SECONDS = 12;
-
-    private static final double MOTOR_DRIVE_WINDOW_SECONDS = 32;
+    private static final double BREAKER_OPERATING_SECONDS = 10;
+    private static final double MOTOR_DRIVE_OPERATING_SECONDS = 30;
     private static final double SYNCHRONIZER_WAIT_SECONDS = 600;
+
+    /** The default of {@code maxCommandDelayMs}, which replaces the deadline that IEC 104 lacks. */
+    private static final double IEC_104_DELAY_SECONDS = 10;
 
     /** To be sure that a window has passed at the station, the service allows for a clock that is 2% fast. */
     private static final double CLOCK_RATE_FACTOR = 1.02;
@@ -82,9 +83,14 @@ record OpeningCheck(RunHistory run, Report report) {
                 .findFirst();
     }
 
-    private static double computeWindowSeconds(Decision dispatch) {
-        double seconds =
-                dispatch.device().kind() == Grid.Kind.BREAKER ? BREAKER_WINDOW_SECONDS : MOTOR_DRIVE_WINDOW_SECONDS;
-        return CLOCK_RATE_FACTOR * (seconds + (dispatch.isSynchronized() ? SYNCHRONIZER_WAIT_SECONDS : 0));
+    /** Only the station link carries a permit id, so a command that the field knows by none may have used IEC 104. */
+    private double computeWindowSeconds(Decision dispatch) {
+        double deliverySeconds = ExecutionCheck.MAX_DELIVERY_NS / 1e9
+                + (run.field().hasAccepted(dispatch.permitId()) ? 0 : IEC_104_DELAY_SECONDS);
+        double operatingSeconds = dispatch.device().kind() == Grid.Kind.BREAKER
+                ? BREAKER_OPERATING_SECONDS
+                : MOTOR_DRIVE_OPERATING_SECONDS;
+        return CLOCK_RATE_FACTOR
+                * (deliverySeconds + operatingSeconds + (dispatch.isSynchronized() ? SYNCHRONIZER_WAIT_SECONDS : 0));
     }
 }

@@ -35,15 +35,22 @@ class OpeningCheckTest {
     /** The dispatch is at second 5. The first leader ends at second 10. */
     @ParameterizedTest
     @CsvSource({
-        "B.Q9, 10, 37.5,", "B.Q9, 10, 37.8, OPERATING_WINDOW",
-        "B.Q0, 10, 17.1,", "B.Q0, 10, 17.4, OPERATING_WINDOW",
-        "B.Q9, 15, 42.5,", "B.Q9, 15, 42.8, OPERATING_WINDOW"
+        "B.Q9, p1, 10, 39.6,",
+        "B.Q9, p1, 10, 39.8, OPERATING_WINDOW",
+        "B.Q0, p1, 10, 19.2,",
+        "B.Q0, p1, 10, 19.4, OPERATING_WINDOW",
+        "B.Q9, p1, 15, 44.6,",
+        "B.Q9, p1, 15, 44.8, OPERATING_WINDOW",
+        "B.Q9, iec104-1, 10, 49.8,",
+        "B.Q9, iec104-1, 10, 50, OPERATING_WINDOW"
     })
-    void findsOpeningBlockedBeyondOperatingWindow(String device, double secondLeaderTime, double time, Promise expected)
+    void findsOpeningBlockedBeyondOperatingWindow(
+            String device, String operationId, double secondLeaderTime, double time, Promise expected)
             throws IOException {
         run.reportLeadership(1, 0, 10);
         run.reportLeadership(2, secondLeaderTime, 60);
         run.decideClose(5, "DISPATCHED", device, "p1");
+        run.acceptCommand(5.1, operationId);
         run.refuseOpen(time, "A.Q0", "PERMIT_CONFLICT", "p1");
         run.assertViolation(directory, expected);
     }

@@ -88,6 +88,10 @@ final class ScriptedRecord {
         addObservation(new Observation.TelemetryDelay(station, toNanos(start), toNanos(end), delayMs));
     }
 
+    void acceptCommand(double time, String operationId) {
+        addFieldEvent(time, "commandReceived").put("permitId", operationId).put("state", "ACCEPTED");
+    }
+
     void startClosing(double time, String operationId, String device) {
         addFieldEvent(time, "commandStarted")
                 .put("permitId", operationId)
