@@ -5,8 +5,8 @@ import io.interlock.faultharness.client.FieldControl;
 import io.interlock.faultharness.client.HttpTransport;
 import io.interlock.faultharness.client.ServiceClient;
 import io.interlock.faultharness.cluster.ProxiedCluster;
-import io.interlock.faultharness.cluster.ScadaClient;
 import io.interlock.faultharness.cluster.RestorationStorm;
+import io.interlock.faultharness.cluster.ScadaClient;
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.injection.FaultContext;
 import io.interlock.faultharness.injection.FaultSchedule;
@@ -82,15 +82,15 @@ record RecordedRun(
 
     private void runWorkload(WorkloadContext context, Path clusterFile, @Nullable ProxiedCluster localCluster) {
         int previousPercent = context.field().getSetting("travelTimePercent");
-        
+
         // In a storm, a disconnector must still be moving when the readings of its silent station expire.
         context.field().putSetting("travelTimePercent", hasRestoration ? 100 : TRAVEL_TIME_PERCENT);
         try (RestorationStorm storm = hasRestoration ? startStorm(context, clusterFile) : null;
-ScadaClient scada = new ScadaClient(clusterFile, directory.getModelFile(), context.recorder());
+                ScadaClient scada = new ScadaClient(clusterFile, directory.getModelFile(), context.recorder());
                 AdversarialWorkload workload = new AdversarialWorkload(
                         context, hasRestoration ? STORM_RANDOM_COMMAND_RATE : commandRate, testsExpiry)) {
             workload.startScadaCommands(scada);
-if (storm != null) {
+            if (storm != null) {
                 workload.startSilentStationConflicts();
             }
             if (hasPlannedOutages) {

@@ -93,7 +93,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"replica", "replication", "archive"})
+    @ValueSource(strings = {"replica", "replication", "simulator", "workload", "archive"})
     void moduleHasNoPackageCycle(String module) {
         slices().matching("io.interlock.(**)")
                 .should()

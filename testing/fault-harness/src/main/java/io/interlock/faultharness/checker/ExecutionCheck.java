@@ -3,7 +3,6 @@ package io.interlock.faultharness.checker;
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.grid.SwitchingRules;
 import io.interlock.faultharness.grid.Value;
-import io.interlock.faultharness.grid.World;
 import io.interlock.faultharness.recording.ScadaCommand;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -78,7 +77,6 @@ record ExecutionCheck(RunHistory run, Report report) {
                 && movement.acceptedNs() <= execute.sendNs() + PROXY_DELIVERY_NS + IEC_104_SELECT_TIMEOUT_NS;
     }
 
-    
     /** Judges the state without the trips that the dispatch could not know, and returns whether those made it unsafe. */
     private boolean checkTrueState(FieldHistory.Movement movement, long timeNs, @Nullable TimedDecision dispatch) {
         boolean isSynchronized = dispatch != null && dispatch.decision().isSynchronized();

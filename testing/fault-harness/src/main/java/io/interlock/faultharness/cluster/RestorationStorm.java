@@ -45,7 +45,7 @@ public final class RestorationStorm implements AutoCloseable {
                 0,
                 0,
                 seed);
-        workload = new Workload(settings, RestorationSettings.DEFAULT, cluster, client, simulator, exchange -> {
+        workload = new Workload(settings, RestorationSettings.DEFAULT, false, cluster, client, simulator, exchange -> {
             Route route = findRoute(exchange.request());
             recorder.addObservation(new Exchange(
                     exchange.scheduledTimeNs(),

@@ -85,7 +85,7 @@ public final class AdversarialWorkload implements AutoCloseable {
     /** Adds operators who switch through the SCADA proxies, if the cluster has any. */
     public void startScadaCommands(ScadaClient scada) {
         repeatScenario(100, 100, new ScadaScenario(context, scada)::operateRandomDevice);
-}
+    }
 
     /** Adds openings that conflict with a permit at a silent station. At most one station is silent for them. */
     public void startSilentStationConflicts() {

@@ -140,16 +140,15 @@ public final class Demo {
         simulator.updateStation(SILENT_STATION, new StationUpdate(true, null));
         waitUntilLinkIsLate(SILENT_STATION);
         narrator.printText(
-                "The station falls silent, and a second operator must open that coupler now. The opening does not wait for the permit: it voids it.");
+                "The station falls silent, and another operator must open that coupler now. The opening does not wait for the permit: it voids it.");
         String coupler = SILENT_STATION + ".132.BC.Q0";
         String openingPermitId = actions.dispatchCommand(OPEN, coupler, null);
         actions.expectRefusal(actions.dispatchPermit(SECOND_OPERATOR, permitId), ReasonCode.PERMIT_PREEMPTED);
 
-        narrator.printText("The station reports again, and the coupler is returned to service.");
+        narrator.printText("The station reports again, and confirms the opening.");
         simulator.updateStation(SILENT_STATION, new StationUpdate(false, null));
         actions.waitUntilCompleted(openingPermitId);
         waitForCurrentReadings();
-        actions.operateDevices(CLOSE, coupler);
     }
 
     private void showOverride() {
