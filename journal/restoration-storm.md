@@ -1,0 +1,48 @@
+# A benchmark that looks like a storm
+
+**Problem.** The routine workload had a p99 near 6 ms on 1.0.0, while experiments with silent stations, slow operators and
+holds missed 250 ms. It dispatched after 250 ms, had no tags, and its grid changed only by its own commands.
+
+## Design
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where does the storm run? | In the simulator, or in the workload through the control API | The workload. Each version brings its own simulator, so only this loads an old cluster in the same way |
+| Where is the damage computed? | On the service's graph, or on the physical model | The physical model, which moved to the generator. `Storm.generate` and the simulator's scenarios share one blackout |
+| How does a long run stay a restoration? | Operators close 10 to 20 devices a second, against some thousand tripped breakers | Restored stations collapse again, and silent ones return, so that commands in doubt end |
+| How is a blocked opening followed? | Repeat each one every second, or all in turn at a fixed rate | A fixed rate. Otherwise a version that blocks more also gets more load |
+| Which accident did a trip cause? | Any with a trip nearby, or one that disappears when the trips are undone | The second. The first would excuse nearly every accident in a storm |
+| Which client does the fault check time? | Its own, or the Java client | The Java client. The harness tries random replicas after 100 and 300 ms, which alone can miss 250 ms |
+
+The first operators took up a refused breaker again at once. Breakers that could never close then got most commands: 66% were
+refused, and 47% had `TAGGED`. They now leave such a breaker for two minutes.
+
+The fault check runs the storm only with `--restoration`. There a trip from 2 s before a dispatch on excuses an accident, and
+some stations are never fresh, so the run without it remains the stricter test of those two promises. On the evaluator of
+1.0.0, a run of 150 s on 100 stations violated `OPENING_EXCEPTION` in 185 of 511 cases, `OPERATING_WINDOW` (then 32.6 s on
+every link) in 97 of 223, `BYPASS_REMOVAL` in 3 of 4, and `TAGS` 70 times.
+
+## The start of the redesign
+
+Commit `eba3889` has the new rules for openings and holds on the evaluator that searches on the state thread. One run on each
+grid, both at once, on 32 cores that other work kept at a load of 35 to 85. The times are therefore upper bounds.
+
+    interlock bench --scenario restoration --https --warm-up 20 --duration 600 --seed 5 [--model french.json]
+
+| | 420 generated stations | French grid, 4,811 stations |
+| --- | --- | --- |
+| Accidents; verification mismatches | 0; 0 | 0; 0 |
+| Accidents that a trip after the dispatch caused | 1 | 0 |
+| Requests; over 250 ms; unanswered | 52,492; 22,917; 8,650 | 42,100; 39,588; 30,481 |
+| Median latency | 194 ms | unanswered |
+| Longest request on the state thread | 672 ms | 1,287 ms |
+| Outstanding permits, mean | 507 | 492 |
+| Undecided refusals | 11.4% | 11.6% |
+| Dispatches refused: `SECTION_CHANGED`; `PERMIT_PREEMPTED` | 13.5%; 2.1% | 4.6%; 50.4% |
+| Blocked emergency openings; the longest | 21.5%; 576 s | 5.4%; 98 s |
+
+The one accident was a line disconnector in travel when its breaker reclosed, 1.6 s after the command had arrived.
+
+On the generated grid, no single permit blocked a breaker for more than 28.6 s, except a synchronizing close (232 s). The long
+waits were chains of some twenty permits. Of 4,241 refusals of a breaker's opening by `PERMIT_CONFLICT`, 3,766 were undecided
+conflicts with a dispatched command to open another device, nearly all about a hold (`TAGGED`).
