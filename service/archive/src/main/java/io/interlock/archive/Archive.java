@@ -16,6 +16,7 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.Tag;
 import io.interlock.core.state.ArchiveLookup;
 import io.interlock.protocol.codec.BinaryCodec;
@@ -113,6 +114,7 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
             case Permit permit -> permit.id();
             case RuleOverride override -> override.id();
             case Tag tag -> tag.id();
+            case SwitchingOrder order -> order.id();
             case Alarm alarm -> alarm.id();
             case AdminChange change -> change.id();
             default -> null;

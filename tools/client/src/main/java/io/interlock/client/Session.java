@@ -57,6 +57,10 @@ public final class Session {
         return new FieldSupervision(caller);
     }
 
+    public SwitchingOrders getOrders() {
+        return new SwitchingOrders(caller);
+    }
+
     public Administration getAdministration() {
         return new Administration(caller);
     }

@@ -1,8 +1,16 @@
 package io.interlock.core.schedule;
 
+import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.SwitchingOrder;
 import java.util.List;
 
 /** An ordered list of commands. */
 public record Schedule(List<ScheduleStep> steps) {
-    public static final int MAX_STEP_COUNT = 2_000;
+    public static final int MAX_STEP_COUNT = SwitchingOrder.MAX_STEP_COUNT;
+
+    public static Schedule of(List<OrderStep> steps) {
+        return new Schedule(steps.stream()
+                .map(step -> new ScheduleStep(step.device(), step.action(), step.synchronize(), step.note()))
+                .toList());
+    }
 }

@@ -3,6 +3,7 @@ package io.interlock.core.schedule;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.study.Study;
@@ -15,14 +16,27 @@ public final class ScheduleChecker {
 
     /** Checks each step after all earlier ones, up to the first refusal that cannot be overridden. {@code state} is not changed. */
     public static ScheduleReport checkSchedule(InterlockState state, Schedule schedule) {
-        List<ScheduleStep> steps = schedule.steps();
+        return checkSteps(state, schedule.steps(), 0, false);
+    }
+
+    /** Checks the steps from {@code firstIndex} on, except those whose devices are already in position when their turn comes. */
+    static ScheduleReport checkRemainingSteps(InterlockState state, Schedule schedule, int firstIndex) {
+        return checkSteps(state, schedule.steps(), firstIndex, true);
+    }
+
+    private static ScheduleReport checkSteps(
+            InterlockState state, List<ScheduleStep> steps, int firstIndex, boolean skipsDoneSteps) {
         Study study = new Study(state);
         List<Command> commands = resolveSteps(study, steps);
         List<ScheduleReport.StepResult> results = new ArrayList<>();
         Integer firstUnsafeStep = null;
-        for (Command command : commands) {
-            int number = results.size() + 1;
+        for (int number = firstIndex + 1; number <= commands.size(); number++) {
+            Command command = commands.get(number - 1);
             List<Reason> reasons = study.checkCommand(command);
+            if (skipsDoneSteps
+                    && reasons.stream().anyMatch(reason -> reason.code() == ReasonCode.ALREADY_IN_POSITION)) {
+                continue;
+            }
             boolean isExecutable = reasons.stream().allMatch(Reason::allowsOverride);
             String station = state.getModel().getSwitch(command.device()).station();
             results.add(new ScheduleReport.StepResult(

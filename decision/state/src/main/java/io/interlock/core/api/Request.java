@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Request.RejectChange.class, name = "rejectChange"),
     @JsonSubTypes.Type(value = Request.IssueOwnToken.class, name = "issueOwnToken"),
     @JsonSubTypes.Type(value = Request.RevokeToken.class, name = "revokeToken"),
+    @JsonSubTypes.Type(value = Request.OrderRequest.CreateOrder.class, name = "createOrder"),
+    @JsonSubTypes.Type(value = Request.OrderRequest.ApproveOrder.class, name = "approveOrder"),
+    @JsonSubTypes.Type(value = Request.OrderRequest.StartOrder.class, name = "startOrder"),
+    @JsonSubTypes.Type(value = Request.OrderRequest.HandOverOrder.class, name = "handOverOrder"),
+    @JsonSubTypes.Type(value = Request.OrderRequest.CancelOrder.class, name = "cancelOrder"),
     @JsonSubTypes.Type(value = Request.NoOperation.class, name = "noOperation")
 })
 public sealed interface Request {
@@ -37,15 +42,30 @@ public sealed interface Request {
     @Nullable
     String requestId();
 
-    /** Requests a permit, and with {@code dispatch} uses it in the same log entry. Yields a {@link Decision}. */
+    /**
+     * Requests a permit, and with {@code dispatch} uses it in the same log entry. Yields a {@link Decision}.
+     *
+     * @param orderId a switching order whose next step this command must be
+     */
     record Command(
             String requestId,
             String device,
             Action action,
             boolean synchronize,
             @Nullable String overrideId,
-            boolean dispatch)
-            implements Request {}
+            boolean dispatch,
+            @SinceLevel(2) @Nullable String orderId)
+            implements Request {
+        public Command(
+                String requestId,
+                String device,
+                Action action,
+                boolean synchronize,
+                @Nullable String overrideId,
+                boolean dispatch) {
+            this(requestId, device, action, synchronize, overrideId, dispatch, null);
+        }
+    }
 
     /** Uses a permit. Yields a {@link Decision}. */
     record Dispatch(String requestId, String permitId) implements Request {}
@@ -186,6 +206,37 @@ public sealed interface Request {
 
     /** Revokes a token of the requesting user or, for an administrator, of any user. Yields the {@link Token}. */
     record RevokeToken(@Nullable String requestId, String tokenId) implements Request {}
+
+    /** A request that yields a {@link SwitchingOrder}. A step is run by a {@link Command} that names the order. */
+    sealed interface OrderRequest extends Request {
+        /** Stores an order. */
+        @SinceLevel(2)
+        record CreateOrder(
+                @Nullable String requestId,
+                String title,
+                List<OrderStep> steps,
+                boolean requireApproval,
+                List<String> waitsFor)
+                implements OrderRequest {}
+
+        /** Approves another user's order. */
+        @SinceLevel(2)
+        record ApproveOrder(@Nullable String requestId, String orderId) implements OrderRequest {}
+
+        /** Makes the user the operator of a READY order. {@code partialAuthority} accepts that a later step needs a handover. */
+        @SinceLevel(2)
+        record StartOrder(@Nullable String requestId, String orderId, boolean partialAuthority)
+                implements OrderRequest {}
+
+        /** Passes an order in progress to {@code operator}. */
+        @SinceLevel(2)
+        record HandOverOrder(@Nullable String requestId, String orderId, String operator, boolean partialAuthority)
+                implements OrderRequest {}
+
+        /** Cancels an order, and all that wait for it. */
+        @SinceLevel(2)
+        record CancelOrder(@Nullable String requestId, String orderId) implements OrderRequest {}
+    }
 
     /** Commits an entry without effect, which measures the lower bound of latency. Yields an {@link Acknowledgement}. */
     record NoOperation(@Nullable String requestId) implements Request {}

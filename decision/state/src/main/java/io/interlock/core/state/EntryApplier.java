@@ -18,6 +18,7 @@ import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.StationCommissioning;
 import io.interlock.core.api.SwitchRelease;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.Tokens;
@@ -47,7 +48,7 @@ final class EntryApplier {
         this.transaction = transaction;
     }
 
-    Effects applyContent(EntryContent content) {
+    Effects applyContent(EntryContent content, long previousLogTimeMs) {
         if (state.isBootstrapped()) {
             fireTimers(content);
         }
@@ -87,6 +88,7 @@ final class EntryApplier {
         if (state.formatLevel >= Supervision.FORMAT_LEVEL) {
             state.getSupervision().finishTransaction(state.getTables(), modelChanged, this::createAlarmId, transaction);
         }
+        state.orders.trackProgress(state, previousLogTimeMs, transaction);
         Receipt receipt = content instanceof EntryContent.Answer answer ? answer.receipt() : null;
         if (state.isBootstrapped() && transaction.getFormatLevel() >= 2) {
             state.proxyTable.applyEvents(
@@ -133,10 +135,14 @@ final class EntryApplier {
 
     private void applyAnswer(EntryContent.Answer answer) {
         Request request = answer.receipt().submission().request();
+        if (request instanceof Request.Command command && command.orderId() != null) {
+            state.orders.trackOrder(state, command.orderId(), transaction);
+        }
         switch (answer.receipt().reply()) {
             case Decision decision -> applyDecision(decision, answer.permit(), answer.preempted());
             case Permit permit -> state.getTables().permits().applyPermit(permit, transaction);
             case RuleOverride override -> applyOverride(override);
+            case SwitchingOrder order -> state.orders.applyOrder(order, transaction);
             case Tag tag -> state.getTables().tags().applyTag(tag, transaction);
             case Alarm alarm -> state.getSupervision().getAlarms().applyAlarm(alarm, transaction);
             case AlarmList list ->

@@ -5,6 +5,7 @@ enum IdType {
     DECISION("d"),
     PERMIT("p"),
     OVERRIDE("o"),
+    ORDER("s"),
     TAG("t"),
     ALARM("a"),
     CHANGE("c"),

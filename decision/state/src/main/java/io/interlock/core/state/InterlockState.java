@@ -59,6 +59,7 @@ public final class InterlockState {
     TimedTable<RuleOverride> overrides = new TimedTable<>(RuleOverride::id, RuleOverride::expiresAtLogTimeMs);
     TimedTable<Proposal> proposals = new TimedTable<>(
             proposal -> proposal.change().id(), proposal -> proposal.change().expiresAtLogTimeMs());
+    OrderTable orders = new OrderTable(List.of());
     ProxyTable proxyTable = new ProxyTable(List.of(), List.of());
     UserDirectory users = UserDirectory.EMPTY;
     RuleModes ruleModes = RuleModes.DEFAULTS;
@@ -97,6 +98,7 @@ public final class InterlockState {
         state.incarnation = snapshot.incarnation();
         state.formatLevel = requireNonNullElse(snapshot.formatLevel(), FormatLevel.OLDEST);
         state.ruleModes = snapshot.ruleModes();
+        state.orders = new OrderTable(snapshot.orders());
         state.proxyTable = new ProxyTable(snapshot.proxySelections(), snapshot.recentDispatches());
         state.users = new UserDirectory(snapshot.users(), snapshot.credentials());
         snapshot.overrides().forEach(state.overrides::putValue);
@@ -131,6 +133,7 @@ public final class InterlockState {
                 formatLevel == FormatLevel.OLDEST ? null : formatLevel,
                 formatLevel < Supervision.FORMAT_LEVEL ? null : getSupervision().createSnapshot(),
                 settings,
+                orders.getOrders(),
                 proxyTable.getSelections(),
                 proxyTable.getRecentDispatches());
         return FormatConverter.convertToLevel(snapshot, formatLevel);
@@ -145,6 +148,7 @@ public final class InterlockState {
         copy.formatLevel = formatLevel;
         copy.ruleModes = ruleModes;
         copy.users = users;
+        copy.orders = new OrderTable(orders.getOrders());
         copy.proxyTable = proxyTable.copy();
         copy.settings = settings;
         copy.possiblyOutdatedProposals.addAll(possiblyOutdatedProposals);
@@ -173,9 +177,10 @@ public final class InterlockState {
                 proxyTable.excludeJump(Math.max(0, entry.logTimeMs() - logTimeMs));
             }
         }
+        long previousLogTimeMs = logTimeMs;
         logTimeMs = Math.max(logTimeMs, entry.logTimeMs());
         return new EntryApplier(this, new Transaction(version, logTimeMs, entry.wallTimeMs(), formatLevel))
-                .applyContent(entry.content());
+                .applyContent(entry.content(), previousLogTimeMs);
     }
 
     public boolean isBootstrapped() {
@@ -290,6 +295,10 @@ public final class InterlockState {
     /** Returns the REQUESTED and APPROVED overrides. */
     public List<RuleOverride> getOverrides() {
         return overrides.getValues();
+    }
+
+    public OrderTable getOrders() {
+        return orders;
     }
 
     public List<Tag> getTags() {

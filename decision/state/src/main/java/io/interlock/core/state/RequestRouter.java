@@ -5,6 +5,7 @@ import io.interlock.core.api.Acknowledgement;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
@@ -45,7 +46,10 @@ final class RequestRouter {
         Function<Resource, EntryContent.Answer> toAnswer =
                 reply -> new EntryContent.Answer(new Receipt(submission, reply), null);
         return switch (submission.request()) {
-            case Request.Command request -> new CommandDecider(context).decideCommand(user, request);
+            case Request.Command request ->
+                new CommandDecider(context)
+                        .decideCommand(user, new OrderDecider(context, user).requireNextStep(request));
+            case OrderRequest request -> toAnswer.apply(new OrderDecider(context, user).decideRequest(request));
             case Request.Dispatch request -> new CommandDecider(context).decideDispatch(user, request);
             case Request.ProxyCommand request -> new ProxyDecider(context, user).decideCommand(request);
             case Request.CancelPermit request -> toAnswer.apply(new PermitDecider(context).cancelPermit(user, request));

@@ -2,6 +2,7 @@ package io.interlock.core.state;
 
 import io.interlock.core.api.GridSettings;
 import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.User;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.rules.RuleModes;
@@ -31,5 +32,6 @@ public record StateSnapshot(
         @SinceLevel(2) @Nullable Integer formatLevel,
         @SinceLevel(2) Supervision.@Nullable Snapshot supervision,
         @SinceLevel(2) @Nullable GridSettings settings,
+        @SinceLevel(2) List<SwitchingOrder> orders,
         @SinceLevel(2) List<ProxyTable.Selection> proxySelections,
         @SinceLevel(2) List<ProxyTable.RecentDispatch> recentDispatches) {}

@@ -79,7 +79,8 @@ public final class ScheduleFiles {
             default -> throw row.createError("action is \"" + row.get("action") + "\", expected OPEN or CLOSE");
         };
         boolean synchronize = row.getBoolean("synchronize") || row.getBoolean("synchronise");
-        String note = row.get("note");
-        return new ScheduleStep(row.getRequired("device"), action, synchronize, note.isEmpty() ? null : note);
+        String note = CsvRows.unescapeCell(row.get("note"));
+        return new ScheduleStep(
+                CsvRows.unescapeCell(row.getRequired("device")), action, synchronize, note.isEmpty() ? null : note);
     }
 }

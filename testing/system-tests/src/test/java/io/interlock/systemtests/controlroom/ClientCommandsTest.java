@@ -12,6 +12,8 @@ import io.interlock.client.ClientSettings;
 import io.interlock.client.InterlockClient;
 import io.interlock.client.ServiceStatus;
 import io.interlock.client.Session;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.TagKind;
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.protocol.codec.Json;
@@ -177,6 +179,34 @@ class ClientCommandsTest {
         runCommand(0, "override approve " + override + " --user operator2");
         assertThat(output.join())
                 .contains(override, "1. OPEN S4.33.F1.Q0: COMPLETED", "2. CLOSE S4.33.F1.Q0: COMPLETED");
+    }
+
+    @Test
+    void runsHandsOverAndReversesAnOrder() throws IOException {
+        Files.writeString(directory.resolve("outage.json"), runCommand(0, "plan isolate line L1 --json"));
+        String order = queryJson(0, "/id", "orders create @outage.json --title outage --require-approval");
+        assertThat(runCommand(2, "orders run " + order)).contains("AWAITING_APPROVAL");
+        runCommand(0, "orders approve " + order + " --user operator2");
+
+        String device = queryJson(0, "/steps/3/device", "orders show " + order);
+        String tag = cluster.openSession("operator1")
+                .addTag(new Request.AddTag("order tag", TagKind.DO_NOT_OPERATE, device, null, null, "test"))
+                .join()
+                .id();
+        assertThat(runCommand(1, "orders run " + order)).contains("4. OPEN " + device + ": REFUSED");
+        cluster.openSession("operator1").removeTag(tag).join();
+
+        assertThat(runCommand(0, "orders run " + order + " --to-step 2").lines())
+                .hasSize(2);
+        runCommand(0, "orders hand-over " + order + " operator3");
+        assertThat(runCommand(3, "orders run " + order)).contains("run by 'operator3'");
+        assertThat(runCommand(0, "orders run " + order + " --user operator3")).startsWith("3. ");
+        waitUntil(() -> runCommand(0, "orders"), text -> !text.contains(order));
+        runCommand(0, "orders export " + order + " --output @outage.csv");
+        assertThat(directory.resolve("outage.csv")).content().contains("operator1", "operator3");
+
+        runCommand(0, "orders run " + queryJson(0, "/id", "orders reverse " + order));
+        assertThat(runCommand(0, "schedule check @outage.csv")).contains("is safe");
     }
 
     @Test

@@ -2,19 +2,11 @@ package io.interlock.cli.client;
 
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
-import io.interlock.client.Session;
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.api.Decision;
-import io.interlock.core.api.Permit;
-import io.interlock.core.api.PermitState;
-import io.interlock.core.api.Request;
-import io.interlock.core.rules.Reason;
 import io.interlock.core.schedule.Schedule;
 import io.interlock.core.schedule.ScheduleReport;
 import io.interlock.core.schedule.ScheduleStep;
 import java.util.List;
-import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -27,10 +19,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "schedule",
         description = "Check or run a switching schedule: CSV, JSON, or the output of 'plan --json'.")
-public final class ScheduleCommand extends ClientCommand {
-    /** {@code permit} is the result from the field, or null if the step was refused. */
-    private record ExecutedStep(
-            int number, Decision decision, @Nullable Permit permit) {}
+public final class ScheduleCommand extends SteppingCommand {
 
     @Option(
             names = "--from-step",
@@ -51,17 +40,12 @@ public final class ScheduleCommand extends ClientCommand {
             description = "Check the schedule, then dispatch each step after the previous one has completed.")
     int runSchedule(
             @Mixin ScheduleFile file,
-            @Option(
-                            names = "--override-justification",
-                            paramLabel = "TEXT",
-                            description =
-                                    "Request an override for each step that needs one, and wait for a second user's approval.")
-                    @Nullable
+            @Option(names = "--override-justification", paramLabel = "TEXT", description = OVERRIDE_HELP) @Nullable
                     String justification) {
         Schedule schedule = readSchedule(file);
         return runWithSession(session -> {
             ScheduleReport report = session.checkSchedule(schedule).join();
-            if (!report.executable() || (!report.safe() && justification == null)) {
+            if (!isRunnable(report, justification)) {
                 return printReport(report);
             }
             for (ScheduleReport.StepResult result : report.steps()) {
@@ -69,7 +53,8 @@ public final class ScheduleCommand extends ClientCommand {
                         session,
                         firstStep - 1 + result.number(),
                         result.step(),
-                        result.needsOverride() ? justification : null);
+                        result.needsOverride() ? justification : null,
+                        null);
                 if (exitCode != ExitCode.OK) {
                     return exitCode;
                 }
@@ -78,68 +63,8 @@ public final class ScheduleCommand extends ClientCommand {
         });
     }
 
-    private static Decision submitStep(Session session, ScheduleStep step, @Nullable String overrideId) {
-        return session.submitCommand(new Request.Command(
-                        UUID.randomUUID().toString(),
-                        step.device(),
-                        step.action(),
-                        step.synchronize(),
-                        overrideId,
-                        true))
-                .join();
-    }
-
-    /** Returns the id of a new override of {@code refusal}, once it is approved or has ended. */
-    private String obtainOverride(Session session, int number, Decision refusal, String justification) {
-        String overrideId = session.requestOverride(refusal.decisionId(), justification)
-                .join()
-                .id();
-        TextFormats.formatVerdict("Step " + number + " needs an override:", refusal.reasons(), List.of())
-                .forEach(this::printDiagnostic);
-        printDiagnostic("Waiting for a second user to run: interlock override approve " + overrideId);
-        session.awaitOverrideReview(overrideId).join();
-        return overrideId;
-    }
-
-    private int runStep(Session session, int number, ScheduleStep step, @Nullable String justification) {
-        Decision firstDecision = submitStep(session, step, null);
-        Decision decision = justification != null
-                        && firstDecision.permit() == null
-                        && firstDecision.reasons().stream().allMatch(Reason::allowsOverride)
-                ? submitStep(session, step, obtainOverride(session, number, firstDecision, justification))
-                : firstDecision;
-        if (decision.permit() == null) {
-            return printResult(
-                    new ExecutedStep(number, decision, null),
-                    result -> Stream.concat(
-                            Stream.of("Stopped at step " + number + "."), TextFormats.formatDecision(decision)),
-                    false);
-        }
-        Permit permit = session.awaitFieldResult(decision.permit().id()).join();
-        String line = "%d. %s %s: %s".formatted(number, step.action(), step.device(), permit.state());
-        return printResult(
-                new ExecutedStep(number, decision, permit),
-                result -> Stream.of(line),
-                permit.state() == PermitState.COMPLETED);
-    }
-
     private int printReport(ScheduleReport report) {
-        Stream<String> stepLines = report.steps().stream()
-                .flatMap(result -> TextFormats.formatVerdict(
-                        "%d. %s %s: %s"
-                                .formatted(
-                                        firstStep - 1 + result.number(),
-                                        result.step().action(),
-                                        result.step().device(),
-                                        result.needsOverride() ? "NEEDS OVERRIDE" : result.outcome()),
-                        result.reasons(),
-                        List.of()));
-        String conclusion = report.executable() && !report.safe()
-                ? "The schedule needs overrides at version %d. Run it with --override-justification."
-                        .formatted(report.networkVersion())
-                : "The schedule is %s at version %d."
-                        .formatted(report.safe() ? "safe" : "UNSAFE", report.networkVersion());
-        return printResult(report, ignored -> Stream.concat(stepLines, Stream.of(conclusion)), report.safe());
+        return printResult(report, ignored -> formatReport(report, firstStep - 1), report.safe());
     }
 
     private Schedule readSchedule(ScheduleFile file) {

@@ -9,6 +9,7 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.StationCommissioning;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.Tag;
 import io.interlock.protocol.codec.Json;
 import io.vertx.core.buffer.Buffer;
@@ -26,6 +27,7 @@ enum EventType {
     OVERRIDE,
     TAG,
     CHANGE,
+    ORDER,
     ALARM,
     MOVEMENT,
     OBSERVATION,
@@ -56,6 +58,7 @@ enum EventType {
             case Movement movement -> MOVEMENT;
             case Observation observation -> OBSERVATION;
             case StationCommissioning progress when progress.points().isEmpty() -> COMMISSIONING;
+            case SwitchingOrder order -> ORDER;
             case Alarm alarm -> ALARM;
             case AdminChange change -> CHANGE;
             default -> null;

@@ -25,7 +25,7 @@ record RouteContext(ReplicaService service, Executor workers, Downloads download
                 .replyWith(replyType, exchange -> submitRequest(exchange, bindRequest(exchange, requestType)));
     }
 
-    private static Request bindRequest(Exchange exchange, Class<? extends Request> requestType) {
+    static Request bindRequest(Exchange exchange, Class<? extends Request> requestType) {
         Request request = exchange.bindBody(requestType);
         return request.requestId() != null
                 ? request

@@ -39,6 +39,7 @@ public final class RouteTable {
         routes.addAll(AdministrationRoutes.createChangeRoutes(context));
         routes.addAll(AdministrationRoutes.createUserRoutes(context));
         routes.addAll(new ModelRoutes(context).createRoutes());
+        routes.addAll(new OrderRoutes(context).createRoutes());
         routes.addAll(new PlanRoutes(context).createRoutes());
         routes.addAll(clusterRoutes.createMonitoringRoutes(registry, peerUrls));
         routes.addAll(clusterRoutes.createManagementRoutes());

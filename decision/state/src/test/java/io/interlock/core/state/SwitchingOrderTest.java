@@ -1,0 +1,162 @@
+package io.interlock.core.state;
+
+import static io.interlock.core.model.Action.CLOSE;
+import static io.interlock.core.model.Action.OPEN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Request.OrderRequest;
+import io.interlock.core.api.Role;
+import io.interlock.core.api.SwitchingOrder;
+import io.interlock.core.api.SwitchingOrder.State;
+import io.interlock.core.api.User;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.telemetry.PointValue;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Orders on three open, unconnected breakers: Q1 and Q2 in station A, and Q3 in station B. */
+class SwitchingOrderTest {
+    private final TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
+            .selectStation("A")
+            .addBreaker("Q1", "a1", "a2", Position.OPEN)
+            .addBreaker("Q2", "a3", "a4", Position.OPEN)
+            .selectStation("B")
+            .addBreaker("Q3", "b1", "b2", Position.OPEN)
+            .buildDefinition());
+
+    @Test
+    void runsStepsInSequenceAcrossAHandoverAndAFailover() {
+        String id = createOrder(true, List.of(), "Q1", "Q2", "Q3");
+        assertRejected("alice", new OrderRequest.StartOrder(null, id, false), "AWAITING_APPROVAL");
+        assertRejected("alice", new OrderRequest.ApproveOrder(null, id), "second user");
+        interlock.submitRequest("bob", new OrderRequest.ApproveOrder(null, id));
+        assertRejected("alice", createStep(id, "Q1", CLOSE), "READY");
+        startOrder(id);
+        assertRejected("alice", createStep(id, "Q2", CLOSE), "is 1: CLOSE 'Q1'");
+        assertRejected("bob", createStep(id, "Q1", CLOSE), "run by 'alice'");
+        assertRejected("bob", new OrderRequest.HandOverOrder(null, id, "bob", false), "Only 'alice'");
+        runStep("alice", createStep(id, "Q1", CLOSE));
+
+        interlock.submitRequest("alice", new OrderRequest.HandOverOrder(null, id, "bob", false));
+        interlock.reloadFollower();
+        interlock.startTerm(0);
+        interlock.connectStations();
+        assertRejected("alice", createStep(id, "Q2", CLOSE), "run by 'bob'");
+        runStep("bob", createStep(id, "Q2", CLOSE));
+        assertThat(getOrder(id).steps().subList(0, 2))
+                .extracting(step -> step.completion().user())
+                .containsExactly("alice", "bob");
+        runStep("bob", createStep(id, "Q3", CLOSE));
+        assertThat(getOrder(id).state()).isEqualTo(State.COMPLETED);
+    }
+
+    @Test
+    void countsStepsDoneElsewhereOnlyAfterTheStartAndOnKnownReadings() {
+        String id = createOrder(false, List.of(), "Q1", "Q2", "Q3");
+        interlock.changePoint("Q1", PointValue.CLOSED);
+        interlock.changePoint("Q3", PointValue.CLOSED);
+        interlock.advanceTime(3_000, "B");
+        assertThat(getOrder(id).completedStepCount()).isZero();
+
+        startOrder(id);
+        interlock.changePoint("Q2", PointValue.CLOSED);
+        interlock.advanceTime(500, "B");
+        assertThat(getOrder(id).completedStepCount()).isEqualTo(2);
+        assertThat(getOrder(id).steps().subList(0, 2))
+                .extracting(
+                        step -> step.completion().moved(),
+                        step -> step.completion().user())
+                .containsExactly(tuple(false, null), tuple(true, null));
+    }
+
+    @Test
+    void countsAStepThatTheNextOneUndoesAtOnce() {
+        var steps =
+                List.of(new OrderStep("Q1", CLOSE, false, null, null), new OrderStep("Q1", OPEN, false, null, null));
+        String id = ((SwitchingOrder) interlock.submitRequest(
+                        "alice", new OrderRequest.CreateOrder(null, "test", steps, false, List.of())))
+                .id();
+        startOrder(id);
+        interlock.executeInField((Decision) interlock.submitRequest("alice", createStep(id, "Q1", CLOSE)));
+        runStep("alice", createStep(id, "Q1", OPEN));
+        assertThat(getOrder(id).state()).isEqualTo(State.COMPLETED);
+    }
+
+    @Test
+    void warnsBeforeTheFirstStepAboutMissingAuthority() {
+        interlock.applyChange(
+                new AdminAction.UpdateUser(new User("alice", List.of(Role.OPERATOR), false, List.of("A"), false)));
+        String id = createOrder(false, List.of(), "Q1", "Q3");
+        assertRejected(
+                "alice", new OrderRequest.StartOrder(null, id, false), "no authority for step 2, breaker Q3 at B");
+        interlock.submitRequest("alice", new OrderRequest.StartOrder(null, id, true));
+        assertRejected(
+                "alice",
+                new OrderRequest.StartOrder(null, createOrder(false, List.of(), "Q3"), true),
+                "no authority for step 1");
+        assertRejected("alice", new OrderRequest.HandOverOrder(null, id, "admin1", true), "no authority for step 1");
+    }
+
+    @Test
+    void releasesOrCancelsWaitingOrders() {
+        String first = createOrder(false, List.of(), "Q1");
+        String second = createOrder(false, List.of(first), "Q2");
+        String third = createOrder(false, List.of(second), "Q3");
+        String fourth = createOrder(false, List.of(first, third), "Q3");
+        assertRejected("alice", new OrderRequest.StartOrder(null, second, false), "waits for " + first);
+        startOrder(first);
+        runStep("alice", createStep(first, "Q1", CLOSE));
+        startOrder(second);
+
+        interlock.submitRequest("alice", new OrderRequest.CancelOrder(null, second));
+        assertThat(Stream.of(first, second, third, fourth)
+                        .map(id -> getOrder(id).state()))
+                .containsExactly(State.COMPLETED, State.CANCELLED, State.CANCELLED, State.CANCELLED);
+    }
+
+    @Test
+    void rejectsInvalidOrders() {
+        assertThatThrownBy(() -> createOrder(false, List.of(), "Q1", "Q7")).hasMessageContainingAll("Step 2", "Q7");
+        assertThatThrownBy(() -> createOrder(false, List.of())).hasMessageContaining("0 steps");
+        assertThatThrownBy(() -> createOrder(false, List.of("absent"), "Q1")).hasMessageContaining("absent");
+    }
+
+    private String createOrder(boolean requiresApproval, List<String> waitsFor, String... closedDevices) {
+        var steps = Stream.of(closedDevices)
+                .map(device -> new OrderStep(device, CLOSE, false, null, null))
+                .toList();
+        return ((SwitchingOrder) interlock.submitRequest(
+                        "alice", new OrderRequest.CreateOrder(null, "test", steps, requiresApproval, waitsFor)))
+                .id();
+    }
+
+    private void startOrder(String id) {
+        interlock.submitRequest("alice", new OrderRequest.StartOrder(null, id, false));
+    }
+
+    private SwitchingOrder getOrder(String id) {
+        return interlock.getState().getOrders().findOrder(id);
+    }
+
+    private static Request.Command createStep(String orderId, String device, Action action) {
+        return new Request.Command(device + action, device, action, false, null, true, orderId);
+    }
+
+    private void runStep(String user, Request.Command command) {
+        interlock.executeInField((Decision) interlock.submitRequest(user, command));
+        interlock.advanceTime(500);
+    }
+
+    private void assertRejected(String user, Request request, String expectedMessage) {
+        assertThatThrownBy(() -> interlock.submitRequest(user, request)).hasMessageContaining(expectedMessage);
+    }
+}

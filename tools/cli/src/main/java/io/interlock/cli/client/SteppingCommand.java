@@ -1,0 +1,96 @@
+package io.interlock.cli.client;
+
+import io.interlock.client.Session;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.schedule.ScheduleReport;
+import io.interlock.core.schedule.ScheduleStep;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The base of the commands that check and run a sequence of steps. */
+abstract class SteppingCommand extends ClientCommand {
+    static final String OVERRIDE_HELP =
+            "Request an override for each step that needs one, and wait for a second user's approval.";
+
+    /** {@code permit} is the result from the field, or null if the step was refused. */
+    private record ExecutedStep(
+            int number, Decision decision, @Nullable Permit permit) {}
+
+    static boolean isRunnable(ScheduleReport report, @Nullable String justification) {
+        return report.executable() && (report.safe() || justification != null);
+    }
+
+    private static Decision submitStep(
+            Session session, ScheduleStep step, @Nullable String overrideId, @Nullable String orderId) {
+        return session.submitCommand(new Request.Command(
+                        UUID.randomUUID().toString(),
+                        step.device(),
+                        step.action(),
+                        step.synchronize(),
+                        overrideId,
+                        true,
+                        orderId))
+                .join();
+    }
+
+    /** Returns the id of a new override of {@code refusal}, once it is approved or has ended. */
+    private String obtainOverride(Session session, int number, Decision refusal, String justification) {
+        String overrideId = session.requestOverride(refusal.decisionId(), justification)
+                .join()
+                .id();
+        TextFormats.formatVerdict("Step " + number + " needs an override:", refusal.reasons(), List.of())
+                .forEach(this::printDiagnostic);
+        printDiagnostic("Waiting for a second user to run: interlock override approve " + overrideId);
+        session.awaitOverrideReview(overrideId).join();
+        return overrideId;
+    }
+
+    /** Dispatches {@code step}, as one of the order {@code orderId} if that is not null, and waits for its result. */
+    final int runStep(
+            Session session, int number, ScheduleStep step, @Nullable String justification, @Nullable String orderId) {
+        Decision firstDecision = submitStep(session, step, null, orderId);
+        Decision decision = justification != null
+                        && firstDecision.permit() == null
+                        && firstDecision.reasons().stream().allMatch(Reason::allowsOverride)
+                ? submitStep(session, step, obtainOverride(session, number, firstDecision, justification), orderId)
+                : firstDecision;
+        if (decision.permit() == null) {
+            return printResult(
+                    new ExecutedStep(number, decision, null),
+                    result -> Stream.concat(
+                            Stream.of("Stopped at step " + number + "."), TextFormats.formatDecision(decision)),
+                    false);
+        }
+        Permit permit = session.awaitFieldResult(decision.permit().id()).join();
+        String line = "%d. %s %s: %s".formatted(number, step.action(), step.device(), permit.state());
+        return printResult(
+                new ExecutedStep(number, decision, permit),
+                result -> Stream.of(line),
+                permit.state() == PermitState.COMPLETED);
+    }
+
+    static Stream<String> formatReport(ScheduleReport report, int numberOffset) {
+        Stream<String> stepLines = report.steps().stream()
+                .flatMap(result -> TextFormats.formatVerdict(
+                        "%d. %s %s: %s"
+                                .formatted(
+                                        numberOffset + result.number(),
+                                        result.step().action(),
+                                        result.step().device(),
+                                        result.needsOverride() ? "NEEDS OVERRIDE" : result.outcome()),
+                        result.reasons(),
+                        List.of()));
+        String conclusion = report.executable() && !report.safe()
+                ? "The schedule needs overrides at version %d. Run it with --override-justification."
+                        .formatted(report.networkVersion())
+                : "The schedule is %s at version %d."
+                        .formatted(report.safe() ? "safe" : "UNSAFE", report.networkVersion());
+        return Stream.concat(stepLines, Stream.of(conclusion));
+    }
+}

@@ -1,0 +1,80 @@
+package io.interlock.client;
+
+import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Request.OrderRequest;
+import io.interlock.core.api.SwitchingOrder;
+import io.interlock.core.schedule.OrderCheck;
+import io.interlock.core.schedule.Plan;
+import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.protocol.http.PathSegments;
+import io.vertx.core.http.HttpMethod;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One user's requests about stored switching orders. A step is run by a command that names its order. */
+public final class SwitchingOrders {
+    private final Caller caller;
+
+    SwitchingOrders(Caller caller) {
+        this.caller = caller;
+    }
+
+    public CompletableFuture<List<SwitchingOrder>> listOrders() {
+        return caller.getList("/v1/orders", SwitchingOrder[].class);
+    }
+
+    public CompletableFuture<SwitchingOrder> getOrder(String orderId) {
+        return caller.getResource(formatPath(orderId), SwitchingOrder.class);
+    }
+
+    public CompletableFuture<SwitchingOrder> createOrder(
+            String title, List<ScheduleStep> steps, boolean requiresApproval, List<String> waitsFor) {
+        List<OrderStep> orderSteps = steps.stream()
+                .map(step -> new OrderStep(step.device(), step.action(), step.synchronize(), step.note(), null))
+                .toList();
+        return caller.postJson(
+                "/v1/orders",
+                new OrderRequest.CreateOrder(Caller.createRequestId(), title, orderSteps, requiresApproval, waitsFor),
+                SwitchingOrder.class);
+    }
+
+    public CompletableFuture<SwitchingOrder> approveOrder(String orderId) {
+        return caller.sendAction(HttpMethod.POST, formatPath(orderId) + "/approve", SwitchingOrder.class);
+    }
+
+    public CompletableFuture<SwitchingOrder> startOrder(String orderId, boolean acceptsPartialAuthority) {
+        return caller.postJson(
+                formatPath(orderId) + "/start",
+                new OrderRequest.StartOrder(Caller.createRequestId(), orderId, acceptsPartialAuthority),
+                SwitchingOrder.class);
+    }
+
+    public CompletableFuture<SwitchingOrder> handOverOrder(
+            String orderId, String operator, boolean acceptsPartialAuthority) {
+        return caller.postJson(
+                formatPath(orderId) + "/handover",
+                new OrderRequest.HandOverOrder(Caller.createRequestId(), orderId, operator, acceptsPartialAuthority),
+                SwitchingOrder.class);
+    }
+
+    public CompletableFuture<SwitchingOrder> cancelOrder(String orderId) {
+        return caller.sendAction(HttpMethod.DELETE, formatPath(orderId), SwitchingOrder.class);
+    }
+
+    public CompletableFuture<OrderCheck> checkOrder(String orderId) {
+        return caller.getLargeResource(formatPath(orderId) + "/check", OrderCheck.class);
+    }
+
+    public CompletableFuture<Plan> reverseOrder(String orderId) {
+        return caller.getLargeResource(formatPath(orderId) + "/reversal", Plan.class);
+    }
+
+    public CompletableFuture<Void> exportOrder(String orderId, OutputStream output) {
+        return caller.downloadTo(formatPath(orderId) + "/export", output);
+    }
+
+    private static String formatPath(String orderId) {
+        return "/v1/orders/" + PathSegments.encodeSegment(orderId);
+    }
+}
