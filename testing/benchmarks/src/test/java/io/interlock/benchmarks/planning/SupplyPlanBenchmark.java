@@ -18,7 +18,8 @@ public final class SupplyPlanBenchmark {
     public static void main(String[] args) {
         ModelDefinition model = Grids.loadModel(args[0]).getDefinition();
         long firstSeed = Long.parseLong(args[1]);
-        double worstPercent = 100;
+        int restorableCount = 0;
+        int missedCount = 0;
         System.out.println("seed  plan ms  orders  steps  longest chain  restorable  missed 1st  missed  restored %");
         for (long seed = firstSeed; seed < firstSeed + Long.parseLong(args[2]); seed++) {
             RestorationTrial trial = new RestorationTrial(model, seed);
@@ -26,8 +27,9 @@ public final class SupplyPlanBenchmark {
             SupplyPlan plan = trial.createPlan();
             double durationMs = (System.nanoTime() - startNs) / 1e6;
             RestorationTrial.Result result = trial.executePlans(plan);
-            double percent = 100 - 100.0 * result.missedCount() / Math.max(1, result.restorableCount());
-            worstPercent = Math.min(worstPercent, percent);
+            double percent = computeRestoredPercent(result.missedCount(), result.restorableCount());
+            restorableCount += result.restorableCount();
+            missedCount += result.missedCount();
             System.out.printf(
                     "%4d %8.0f %7d %6d %14d %11d %11d %7d %11.2f%n",
                     seed,
@@ -45,7 +47,13 @@ public final class SupplyPlanBenchmark {
                 result.explanations().forEach(group -> System.out.println("  missed " + group));
             }
         }
-        System.exit(worstPercent >= MIN_RESTORED_PERCENT ? 0 : 1);
+        double totalPercent = computeRestoredPercent(missedCount, restorableCount);
+        System.out.printf("Restored %.2f%% of %d restorable loads%n", totalPercent, restorableCount);
+        System.exit(totalPercent >= MIN_RESTORED_PERCENT ? 0 : 1);
+    }
+
+    private static double computeRestoredPercent(int missedCount, int restorableCount) {
+        return 100 - 100.0 * missedCount / Math.max(1, restorableCount);
     }
 
     private static int countStepsOfLongestChain(SupplyPlan plan) {

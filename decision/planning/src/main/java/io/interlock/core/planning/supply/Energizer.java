@@ -234,7 +234,8 @@ final class Energizer {
                                 .anyMatch(other -> graph.isDisconnector(other) && graph.isNormallyClosed(other)));
     }
 
-    private boolean hasBlockedNeighbor(int node) {
+    /** Returns whether energizing {@code node} needs a disconnector opened. */
+    boolean hasBlockedNeighbor(int node) {
         return graph.getSwitches(node)
                 .anyMatch(device ->
                         graph.isClosedDisconnector(device) && blockers.isBlocked(graph.getOtherTerminal(device, node)));

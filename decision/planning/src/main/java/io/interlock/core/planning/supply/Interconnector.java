@@ -111,7 +111,10 @@ final class Interconnector {
                                 graph.hasSynchroCheck(connection.get(candidate).device()))
                         .thenComparing(Comparator.naturalOrder()))
                 .orElse(IdIndex.ABSENT);
-        if (index == IdIndex.ABSENT) {
+        // A parallel circuit does not justify opening a disconnector.
+        if (index == IdIndex.ABSENT
+                || (areSynchronous
+                        && connection.stream().anyMatch(hop -> energizer.hasBlockedNeighbor(hop.toNode())))) {
             return false;
         }
         int breaker = connection.get(index).device();
