@@ -55,6 +55,10 @@ public final class Restrictions {
         return !graph.isUnknown(device) && !tagsByDevice.containsKey(device);
     }
 
+    public List<Tag> getTags() {
+        return state.getTags();
+    }
+
     public List<Tag> getDeviceTags(int device) {
         return tagsByDevice.getOrDefault(device, List.of());
     }

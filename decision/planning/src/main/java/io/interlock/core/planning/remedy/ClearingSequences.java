@@ -61,6 +61,14 @@ final class ClearingSequences {
         if (graph.isEarthingSwitch(device)) {
             return command.isClose() && (isolateAndEarth(false) || isolateAndEarth(true));
         }
+        if (reasons.stream().anyMatch(reason -> reason.code() == ReasonCode.TAGGED)) {
+            // A remedy may separate a held section from the command, but never makes a command on that section pass.
+            return command.isClose()
+                    && PlanMinimizer.tryMinimized(
+                            plan,
+                            () -> separateHazards() && plan.moveDevice(device, Action.CLOSE),
+                            other -> other == device);
+        }
         List<BooleanSupplier> preparations = new ArrayList<>(List.of(() -> true, this::closeBypass));
         if (command.isClose()) {
             preparations.add(this::separateHazards);

@@ -1,32 +1,31 @@
 package io.interlock.core.planning.remedy;
 
 import io.interlock.core.api.Tag;
-import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.planning.NoteList;
 import io.interlock.core.planning.PlanBuilder;
-import io.interlock.core.planning.Restrictions;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.schedule.PlanNote;
 import io.interlock.core.schedule.PlanNote.Kind;
-import io.interlock.core.study.NodeGraph;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The actions other than switching that a refusal needs. */
 final class RemedyAdvice {
+    private static final Pattern WORD_SEPARATOR = Pattern.compile("[^\\w-]+");
+
     private RemedyAdvice() {}
 
-    /** Returns advice on the {@code refusal} of {@code command}, and on the {@code obstacle} that its clearing steps met. */
-    static List<PlanNote> listAdvice(
-            PlanBuilder plan, Command command, List<Reason> refusal, PlanBuilder.Obstacle obstacle) {
+    /** Returns advice on a {@code refusal}, and on the {@code obstacle} that its clearing steps met. */
+    static List<PlanNote> listAdvice(PlanBuilder plan, List<Reason> refusal, PlanBuilder.Obstacle obstacle) {
         List<Reason> reasons =
                 Stream.concat(refusal.stream(), obstacle.reasons().stream()).toList();
         Set<PlanNote> advice = new LinkedHashSet<>();
@@ -43,9 +42,7 @@ final class RemedyAdvice {
                     "No switching was found that avoids this. Two users can override it.",
                     List.of()));
         }
-        findTags(plan, command, reasons)
-                .map(plan.getRestrictions()::createTagNote)
-                .forEach(advice::add);
+        findTags(plan, reasons).map(plan.getRestrictions()::createTagNote).forEach(advice::add);
         for (Reason reason : reasons) {
             Reason.Conflict conflict = reason.conflict();
             if (conflict != null) {
@@ -60,22 +57,16 @@ final class RemedyAdvice {
         return List.copyOf(advice);
     }
 
-    /** Returns the tags of the device, and those of the dead zone behind it if {@code reasons} cite a tag. */
-    private static Stream<Tag> findTags(PlanBuilder plan, Command command, List<Reason> reasons) {
-        Restrictions restrictions = plan.getRestrictions();
-        NodeGraph graph = plan.getGraph();
-        boolean citesTag = reasons.stream()
-                .anyMatch(reason -> reason.code() == ReasonCode.TAGGED
-                        || reason.path().stream()
-                                .anyMatch(element -> element.type() == Reason.ElementType.PORTABLE_EARTH));
-        IntPredicate isDead = node -> !plan.getStudy().isEnergized(node);
-        IntSet zone = graph.collectRegion(
-                graph.getTerminals(command.device()).filter(node -> citesTag && isDead.test(node)),
-                device -> (graph.isBreaker(device) || graph.isClosed(device))
-                        && graph.getTerminals(device).allMatch(isDead));
-        return Stream.concat(
-                restrictions.getDeviceTags(command.device()).stream(),
-                zone.intStream().mapToObj(restrictions::getSectionTags).flatMap(List::stream));
+    /** Returns the tags that {@code reasons} cite. A TAGGED reason has the id only in its message. */
+    private static Stream<Tag> findTags(PlanBuilder plan, List<Reason> reasons) {
+        Set<String> words = reasons.stream()
+                .flatMap(reason -> reason.code() == ReasonCode.TAGGED
+                        ? WORD_SEPARATOR.splitAsStream(reason.message())
+                        : reason.path().stream()
+                                .filter(element -> element.type() == Reason.ElementType.PORTABLE_EARTH)
+                                .map(Reason.PathElement::id))
+                .collect(Collectors.toSet());
+        return plan.getRestrictions().getTags().stream().filter(tag -> words.contains(tag.id()));
     }
 
     private static List<PlanNote> adviseOnUnknownPoints(PlanBuilder plan, List<Reason> reasons) {

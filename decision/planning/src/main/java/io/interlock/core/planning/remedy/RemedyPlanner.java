@@ -26,8 +26,7 @@ public final class RemedyPlanner {
         PlanAssembler assembler = new PlanAssembler(state.getVersion(), plan);
         ClearingSequences sequences = new ClearingSequences(plan, command, reasons);
         boolean isCleared = sequences.clearRefusal();
-        List<PlanNote> advice =
-                isCleared ? List.of() : RemedyAdvice.listAdvice(plan, command, reasons, plan.getObstacle());
+        List<PlanNote> advice = isCleared ? List.of() : RemedyAdvice.listAdvice(plan, reasons, plan.getObstacle());
         boolean hasSteps = isCleared || sequences.openFurtherOut();
         return new Remedy(
                 state.getVersion(),

@@ -224,6 +224,21 @@ class PlannerTest {
         assertThat(plan.reasons()).extracting(Reason::code).containsExactly(ReasonCode.EARTH_NOT_ISOLATED);
     }
 
+    /** G - g -[G0]- -[G1]- bus -[S1]- corner -[S2]- other -[S3]- load D, where the S are load-break switches */
+    @Test
+    void neverClosesAnIsolatingLoadBreakSwitchAsARingBreaker() {
+        SimulatedGrid grid = new SimulatedGrid(addBay(new TestNetworkBuilder(), "G", "bus", "g")
+                .addSource("G", "g")
+                .addLoadBreakSwitch("S0", "bus", "spare", Position.CLOSED)
+                .addLoadBreakSwitch("S1", "bus", "corner", Position.CLOSED)
+                .addLoadBreakSwitch("S2", "corner", "other", Position.CLOSED)
+                .addLoadBreakSwitch("S3", "other", "load", Position.CLOSED)
+                .addLoad("D", "load")
+                .buildDefinition());
+        grid.executePlan(grid.createPlan(ISOLATE_AND_EARTH, BUSBAR, "bus"));
+        assertThat(grid.listAbnormalSwitches()).contains("G1", "S1");
+    }
+
     /** G - g -[G0]- bus with load D -[Q9]- near ==== L ==== far */
     @Test
     void prefersBreakingChargingCurrentToInterruptingOtherLoads() {

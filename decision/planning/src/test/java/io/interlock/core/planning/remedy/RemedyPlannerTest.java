@@ -120,6 +120,16 @@ class RemedyPlannerTest {
     }
 
     @Test
+    void namesOnlyTheHoldAtFaultAndDoesNotBypassIt() {
+        grid.switchOff("S1.33.F1.Q0");
+        Tag hold = grid.addTag(TagKind.HOLD, "S1.33.F1");
+        grid.addTag(TagKind.HOLD, "S1.132.L2");
+        Remedy remedy = findRemedy(CLOSE, "S1.33.F1.Q0");
+        assertThat(remedy.plan()).isNull();
+        assertThat(listIds(remedy.advice(), PlanNote.Kind.TAG)).containsExactly(hold.id());
+    }
+
+    @Test
     void clearsEveryLockedRefusalOfAHealthyGrid() {
         for (ModelDefinition.Switch device : grid.getDefinition().switches()) {
             Remedy remedy = findRemedy(device.normalPosition() == Position.OPEN ? CLOSE : OPEN, device.id());
