@@ -10,11 +10,40 @@ Isolation plans for 300 random lines of the French model, in its normal state:
 | steps may need an override (mostly radial lines) | 155 |
 | also unloads a busbar that only a breaker separates from the line | 191 |
 
-The other 109 have no disconnector between the line and a source, so no sequence can satisfy `EARTH_NOT_ISOLATED`.
+That was version 1.0.0. The other 109 have no disconnector between the line and a source, so no sequence can satisfy `EARTH_NOT_ISOLATED`.
 
 The planner tries a fixed list of rules to override, not every rule that is configured as overridable: a utility that makes
 `DISCONNECTOR_UNDER_LOAD` overridable must not get plans that rely on it. A schedule with overrides is `executable` but not
 `safe`, so an integration that reads only `safe` stays conservative.
+
+## Truthful, minimal plans
+
+Version 1.0.0 took the first standard sequence that passed. On the French grid that switched whole busbars for one line, and
+claimed isolations on which an earth was refused, because only a breaker separated a load.
+
+| Option | Result |
+| --- | --- |
+| More special cases for station layouts | Rejected untried: the model has no bays or busbars, and the French grid has too many layouts. |
+| Search all sequences | Rejected untried: exponential in the switches of a busbar. |
+| Four standard sequences, each minimized by leaving out groups of steps and checking again (chosen) | The table below. |
+
+200 lines, transformers and busbars each of the French grid without an overlay (`planning.OutagePlanBenchmark MODEL 200 2`):
+
+| | 1.0.0 | Now |
+| --- | --- | --- |
+| Plans | 421 | 363 |
+| Of these, a portable earth is refused | 57 | 0, by checking the earth as the goal |
+| Steps, where both have a true plan | 2,262 | 1,935 |
+| Overrides there | 97 | 58 |
+
+The one true plan that was lost showed a bug, since fixed: an isolating load-break switch was closed again as a ring breaker.
+Ten plans grew by one step; those inspected close another circuit's breaker again. Candidates and minimization were not
+measured separately.
+
+Positions cannot tell a feeder that an outage switched off from one that was off before. Two facts do. A minimal isolation
+opens infeeds and not feeders, so `RESTORE` closes only the breakers that an isolation would open. The movement history excludes
+those that opened long before. An infeed that was switched off just before the outage passes both tests, so the isolation plan
+studies the later `RESTORE` too, and names the difference. The reversal is exact.
 
 ## Cold start
 

@@ -1,0 +1,43 @@
+# Supply plans
+
+After a blackout with 17 silent stations, reclosing the tripped breakers restored 7 of 1,717 loads: each dead area reached an
+earthing switch that might be closed.
+
+## Design
+
+The planner proposes and the checker decides. One Dijkstra search from the energized network gives a route to every load, around
+the nodes that must stay dead. Before each close, the area behind it is separated from those nodes. A refusal excludes a switch
+or node from the next search. Asking the checker for each hazard was rejected untried: a refusal names one path, and is the
+most expensive kind of check.
+
+The reference is a flood fill that knows no rule and no order of switching, so it is an upper bound. Plans run through the state
+machine and the simulator's physics with 40 commands under way, in a random interleaving (`planning.SupplyPlanBenchmark`).
+
+## What each change gained
+
+Loads missed, of 875, 926, 822 and 1,196 on seeds 1 to 4 at 420 stations. Each row adds to the previous one.
+
+| Change | First plan | After a second plan |
+| --- | --- | --- |
+| Routes and sectionalizing | a step was refused when run | |
+| Sensors behind an unknown switch count as unknown once voltage may pass it | 20, 24, 49, 35 | 0, 24, 0, refused |
+| Close the coupler around an unknown switch, or open its bay, while it is dead | 0, 21, 21, 4 | 0, 21, 0, 0 |
+| Open disconnectors toward a possible earth if a selector needs isolation | 0, 0, 21, 4 | 0, 0, 0, 0 |
+
+The first row was a wrong guess: the study kept such a sensor dead, the field made it live, and the rules then saw a second island.
+Nearly all difficulty came from the 0.6% of single unknown contacts, and none from the silent stations.
+
+## Dependencies between orders
+
+A step first waited only for earlier steps on the nodes that it energizes. Random interleavings found three more kinds, each as
+a refusal and never as an accident:
+
+- A plain close near two islands needs the steps that joined them. Closing with `synchronize` wherever a relay exists avoids most.
+- An area that is live only through an unknown disconnector must get its first load in the planned order.
+- The isolation rules look through open breakers, so a selector depends on disconnectors as far as the next energized node.
+
+## Releases
+
+One concept covers trips and deliberate openings: any open switch needs a release. Telling a sectionalizing opening from an
+emergency one by the voltage at that time would need a coloring while an entry is applied. The price is that the switches around
+a silent station must be released by name when it returns. `release --all` covers only trips, so it never undoes an operator's work.
