@@ -14,6 +14,7 @@ import io.interlock.iec104.link.LinkLayer;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
 import io.interlock.transport.TokenBuckets;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One admitted SCADA connection. It decides for each request whether it is checked, relayed or rejected. */
@@ -26,6 +27,9 @@ final class ScadaSession {
     private static final int MAX_FRAMES_PER_SECOND = 1_000;
 
     private static final int MAX_FRAME_BURST = 5_000;
+
+    /** A STARTDT counts as this many frames, because it queues the whole event buffer. */
+    private static final int FRAMES_PER_START = 100;
 
     private final ScadaProxy.Context proxy;
     private final Connection connection;
@@ -66,6 +70,9 @@ final class ScadaSession {
     /** Throws {@link InvalidInputException} if the connection must close. */
     void receiveFrame(byte[] frame) {
         if (LinkLayer.isStartRequest(frame)) {
+            IntStream.range(0, FRAMES_PER_START)
+                    .forEach(
+                            index -> frameTokens.consumeToken(this, proxy.loop().getMonotonicTimeNs()));
             proxy.activation().activateWithoutLeader();
             if (!proxy.activation().isActivated()) {
                 throw new InvalidInputException(ScadaProxy.INACTIVE_REASON);

@@ -303,13 +303,15 @@ class ScadaProxyTest extends AbstractOutstationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"slow", "flooding", "malformed"})
+    @ValueSource(strings = {"slow", "flooding", "restarting", "malformed"})
     void faultyMasterLosesOnlyItsOwnConnection(String fault) throws IOException {
         startProxy("");
         int linkEventCount = log.listChanges(StationLink.class).size();
         LinkEnd faulty = connectMaster(getLink().activeGateway());
         switch (fault) {
             case "slow" -> faulty.connection.setReading(false);
+            case "restarting" ->
+                IntStream.range(0, 100).forEach(index -> faulty.connection.send(new byte[] {7, 0, 0, 0}));
             case "malformed" -> faulty.sendAsdu("2e01");
             default ->
                 scadaProcess.schedulePeriodically(MILLISECONDS.toNanos(1), () -> {
@@ -350,6 +352,11 @@ class ScadaProxyTest extends AbstractOutstationTest {
         assertThat(sendRequest("6901 0600 0500 000000 01")).containsExactly(CONFIRMED);
         assertThat(outstation.requests).containsExactly("2e010600050013000002", "69010600050000000001");
         assertThat(log.listChanges(Decision.class)).isEmpty();
+
+        submitRequest("alice", new Request.Command("close", "SPARE", Action.CLOSE, false, null, true));
+        runForMs(3_000);
+
+        assertThat(outstation.requests).hasSize(2);
     }
 
     private void startProxy(String furtherSettings) throws IOException {

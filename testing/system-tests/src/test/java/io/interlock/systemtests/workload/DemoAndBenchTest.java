@@ -21,7 +21,12 @@ class DemoAndBenchTest {
     @Test
     void demoShowsEveryExpectedOutcome() {
         assertThat(Cli.runSuccessfully("demo", "--stations", 40))
-                .contains("EARTH_NOT_ISOLATED", "PERMIT_PREEMPTED", "kill -9", "Every outcome was as expected");
+                .contains(
+                        "EARTH_NOT_ISOLATED",
+                        "PERMIT_PREEMPTED",
+                        "negative confirmation",
+                        "kill -9",
+                        "Every outcome was as expected");
     }
 
     @Test

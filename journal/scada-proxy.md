@@ -1,0 +1,47 @@
+# The SCADA proxy and the single active connection
+
+## Problem
+
+Operators switch from their SCADA, whose commands did not pass through the service. An IEC 104 master has no request id, no user
+and no way to read a reason, and it retries blindly after a failover. Many RTUs also allow one active master: against such an RTU the
+two gateways evicted each other twice a second.
+
+Only the chosen designs were built. The alternatives below were rejected by argument, not by measurement.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| How does a command reach the leader? | Over the gateway's open connections to all replicas | HTTP with a token: a second failure detector, and a secret on each gateway |
+| What keeps an execute from running late? | The request names the connection's epoch and a deadline on its clock, and the dispatch copies both. | A timeout at the leader: a paused leader does not know how long the request waited in its socket. |
+| Who cancels a selection? | The leader, whenever no gateway holds its request open | A cancel message: it is lost with the gateway, and the backup's select is then refused for 30 s. |
+| When is an execute confirmed? | At the leader's reply or at the command's delivery, whichever is first | Only at the reply: a leader that dies between the two would leave a command that ran with a negative confirmation. |
+| Where are retries recognized? | In the replicated state, with expiries shifted across a jump of log time | In the gateway: the retry arrives at the other one. Without the shift, the 31 s jump of a restart would end the 30 s window at once. |
+| When does the standby take over? | If the station is stale and the gateway or its connection is silent | On staleness alone: on a slow link the SCADA's interrogation makes the station stale, the takeover disconnects the SCADA, and it interrogates again. |
+| When is the old gateway stopped? | After the new one's STARTDT is confirmed | Before: a silent RTU would cause a takeover every 2 s. |
+| Does a second SCADA connection evict the first? | No; each started one has its own queue. | As in a redundancy group: a faulty master would then harm the other. |
+
+## Measurements
+
+32 cores (AMD EPYC), nothing else running, 420 proxied stations, 150,000 updates and 60 commands a second, three runs each.
+
+| | p50 (ms) | p99 (ms) | Maximum (ms) |
+| --- | --- | --- | --- |
+| Select to confirmation, 35 s | 3.9, 4.1, 4.8 | 9.2, 8.1, 9.4 | 16, 18, 14 |
+| An empty log entry over HTTP, in the same runs | 2.0, 2.1, 2.5 | 5.4, 5.1, 6.5 | 7, 6, 8 |
+| Select to confirmation, 30 s with a leader kill and `RelayBenchmark` | 4.4, 4.8, 4.8 | 12.8, 14.6, 13.0 | 131, 144, 134 |
+| Delay added to an event, in those runs | 1.2, 1.2, 1.2 | 3.2, 3.1, 3.2 | 10, 15, 8 |
+
+Each relay run compared 305,000 ASDUs with those of a master that read the stations directly. None was missing or out of order.
+The commit is the lower bound of a select. The gateway reads its sockets every 2 ms, which accounts for 1 ms on average in both figures;
+[gateway-transport.md](gateway-transport.md) has what that saves. The targets of 15 ms and 10 ms were met without changing it.
+
+## What went wrong
+
+- A gateway that restarted without a quorum waited for the model before it used its RTU connection, which left the SCADA blind. It
+  now relays after 10 s.
+- The first limit was 20 commands a second for a connection, below the storm's rate if one station gets most of it. It is now 200.
+- Each STARTDT queues the whole event buffer, so toggling data transfer was cheap for a master and costly for the gateway. It now
+  counts as 100 frames.
+- With the repeat check and the deadline removed, a fault check of 12 stations and 8 faults reported 74 repeats, but no late
+  execution. Its bound includes the RTU's select timeout, so the deadline rests on `ScadaProxyTest`.
