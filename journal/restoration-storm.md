@@ -46,3 +46,12 @@ The one accident was a line disconnector in travel when its breaker reclosed, 1.
 On the generated grid, no single permit blocked a breaker for more than 28.6 s, except a synchronizing close (232 s). The long
 waits were chains of some twenty permits. Of 4,241 refusals of a breaker's opening by `PERMIT_CONFLICT`, 3,766 were undecided
 conflicts with a dispatched command to open another device, nearly all about a hold (`TAGGED`).
+
+## The fault check in the storm
+
+With the new rules, 7 faults on 100 stations, and a machine load above 100, 11,532 decisions violated no safety promise.
+`ANSWER_TIME` failed in 1,965 of 5,172 cases, and `RECOVERY` took 28 s after a kill of the whole cluster.
+
+`OPERATING_WINDOW` failed in 4 of 1,028 cases: two breaker commands at silent stations had windows of about 30 s, not 14 s. A
+gateway repeats a silent station's last watermark to each new leader, which took the watermark's whole age as the error of its
+clock sample. A repeated sample now keeps its earlier bound.

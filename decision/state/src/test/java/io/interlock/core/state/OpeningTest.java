@@ -20,6 +20,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.rules.Reason;
+import io.interlock.core.state.table.StationStream;
 import io.interlock.core.telemetry.PointValue;
 import io.interlock.core.telemetry.StationReport;
 import java.util.List;
@@ -91,6 +92,27 @@ class OpeningTest {
         Decision opening = requestOpening("coupler");
         assertAccepted(opening);
         assertThat(opening.notes()).anyMatch(note -> note.contains(transfer.permitId()) && note.contains("in doubt"));
+    }
+
+    @Test
+    void keepsTheDeliveryBoundWhenAGatewayRepeatsAnOldWatermark() {
+        interlock.advanceTime(1_000);
+        StationReport report = interlock.createSnapshotReport("A");
+        interlock.sendReports("g1", report);
+        interlock.advanceSilently(20_000);
+        interlock.startTerm(0);
+        StationReport.Watermark repeated = new StationReport.Watermark(
+                interlock.createWatermark(0).term(),
+                report.watermark().logTimeMs(),
+                report.watermark().stationClockMs());
+        interlock.sendReports("g1", interlock.createChangeReport("Q2").withWatermark(repeated));
+
+        int station = interlock.getState().getModel().getStations().requireIndex("A");
+        StationStream stream =
+                interlock.getState().getTables().stations().getStreams().get(station);
+        assertThat(stream.watermark()).isEqualTo(repeated);
+        assertThat(stream.getDeadlineErrorMs(interlock.getState().getLogTimeMs()))
+                .isLessThan(1_000);
     }
 
     @Test

@@ -81,10 +81,18 @@ final class TelemetryApplier {
 
     /** The station read its clock between the time of the watermark and now. */
     private @Nullable Long computeClockErrorMs(StationReport report, StationStream previous) {
-        if (report.watermark() == null || transaction.getFormatLevel() == FormatLevel.OLDEST) {
+        StationReport.Watermark watermark = report.watermark();
+        if (watermark == null || transaction.getFormatLevel() == FormatLevel.OLDEST) {
             return previous.clockErrorMs();
         }
-        return transaction.getLogTimeMs() - report.watermark().logTimeMs();
+        long errorMs = transaction.getLogTimeMs() - watermark.logTimeMs();
+        StationReport.Watermark earlier = previous.hasEpoch(report.epoch()) ? previous.watermark() : null;
+        Long earlierErrorMs = previous.clockErrorMs();
+        if (earlier == null || earlierErrorMs == null || earlier.stationClockMs() != watermark.stationClockMs()) {
+            return errorMs;
+        }
+        // A gateway repeats the last clock sample of a silent station to each new leader. Its bound still holds.
+        return Math.min(errorMs, earlierErrorMs + Math.max(0, earlier.logTimeMs() - watermark.logTimeMs()));
     }
 
     private void applySnapshot(int station, Snapshot snapshot, boolean bridgesGap) {
