@@ -3,9 +3,8 @@
 import { encodePath, getResource, submitRequest } from "./api.js";
 import { describeAction } from "./change-texts.js";
 import { createCountdown } from "./countdown.js";
-import { JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
+import { createConfirmedButton, JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
 import { createBadge, createButton, createElement, formatConstant, showNotification } from "./dom.js";
-import { createConfirmedButton } from "./list-pages.js";
 import { createLiveTable, createTablePage } from "./live-table.js";
 import { getStationName } from "./station-names.js";
 

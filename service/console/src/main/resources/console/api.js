@@ -1,28 +1,62 @@
-// Calls the HTTP API, and repeats a call on the next replica if the current one fails.
+// Calls the HTTP API as the signed-in user, and repeats a call on the next replica if the current one fails.
 
 const ATTEMPT_TIMEOUT_MS = 3000;
-const CALL_TIMEOUT_MS = 10_000;
+const RETRY_PERIOD_MS = 10_000;
 const RETRY_DELAY_MS = 100;
+const DOWNLOAD_TIMEOUT_MS = 600_000;
+const UNRESOLVED_REQUEST_LIFETIME_MS = 300_000;
 const TOKEN_KEY = "interlock-token";
+const UNRESOLVED_REQUEST_KEY = "interlock-unresolved-request";
 
+const signOutListeners = [];
 let baseUrls = [location.origin];
 let currentIndex = 0;
+let user = null;
+
+/** A failed call. With `status` 429 or 503, an attempt may have taken effect. */
+class ApiError extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
 
 export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY);
 }
 
-/** Verifies `token`, keeps it for the lifetime of this browser tab, and returns its user. */
-export async function signIn(token) {
-  const user = await callApi("GET", "/v1/me", undefined, token);
-  baseUrls = [...new Set([location.origin, ...(await callApi("GET", "/v1/cluster/urls", undefined, token))])];
-  sessionStorage.setItem(TOKEN_KEY, token);
+export function getUser() {
   return user;
 }
 
-export function signOut() {
-  sessionStorage.removeItem(TOKEN_KEY);
-  location.reload();
+export function isSignedInWithJwt() {
+  return getToken()?.split(".").length === 3;
+}
+
+/** Verifies `token`, and keeps it for the lifetime of this browser tab. */
+export async function signIn(token) {
+  const account = await getResource("/v1/me", { token });
+  baseUrls = [...new Set([...baseUrls, ...(await getResource("/v1/cluster/urls", { token }))])];
+  sessionStorage.setItem(TOKEN_KEY, token);
+  user = account;
+}
+
+/** Reads the user's roles and area again. Every holder of the user object sees the change. */
+export async function reloadUser() {
+  Object.assign(user, await getResource("/v1/me"));
+}
+
+/** Ends the session without a page load, because the replica that served the page may be down. */
+export function signOut(message) {
+  sessionStorage.clear();
+  for (const listener of signOutListeners) {
+    listener(message);
+  }
+}
+
+/** A module that keeps state outside a page must discard it in `listener`. */
+export function addSignOutListener(listener) {
+  signOutListeners.push(listener);
 }
 
 export function getBaseUrls() {
@@ -40,47 +74,88 @@ export function switchReplica(failedUrl) {
   }
 }
 
-export function sendRequest(url, options, token = getToken()) {
-  return fetch(url, { ...options, headers: { Authorization: `Bearer ${token}` } });
+export async function sendRequest(url, options, token = getToken()) {
+  const response = await fetch(url, { ...options, headers: { Authorization: `Bearer ${token}` } });
+  if (response.status === 401 && token !== null && token === getToken()) {
+    signOut("You were signed out: your token was revoked or has expired, or your account was disabled.");
+  }
+  return response;
 }
 
-async function attemptCall(url, options, token) {
+async function attemptCall(url, request, { token, timeoutMs = ATTEMPT_TIMEOUT_MS, isDownload }) {
   try {
-    const response = await sendRequest(url, { ...options, signal: AbortSignal.timeout(ATTEMPT_TIMEOUT_MS) }, token);
-    return { status: response.status, reply: await response.json() };
+    const response = await sendRequest(url, { ...request, signal: AbortSignal.timeout(timeoutMs) }, token);
+    return { status: response.status, reply: await (isDownload && response.ok ? response.blob() : response.json()) };
   } catch {
-    return { status: 503, reply: { detail: "No replica responds. The outcome of the request is unknown." } };
+    return { status: 503, reply: { detail: "No replica responds" } };
   }
 }
 
-/** Sends an idempotent request until a replica gives a definite response. `body` is a string or a file. */
-export async function callApi(method, path, body, token = getToken()) {
-  const deadlineMs = performance.now() + CALL_TIMEOUT_MS;
+/**
+ * Sends an idempotent request until a replica gives a definite response. `body` is a string or a file.
+ * `options.timeoutMs` limits one attempt.
+ */
+export async function callApi(method, path, body, options = {}) {
+  const deadlineMs = performance.now() + RETRY_PERIOD_MS;
+  // A retry must not use the token of a user who signed in meanwhile.
+  const attemptOptions = { token: getToken(), ...options };
   for (;;) {
     const baseUrl = getBaseUrl();
-    const { status, reply } = await attemptCall(baseUrl + path, { method, body }, token);
+    const { status, reply } = await attemptCall(baseUrl + path, { method, body }, attemptOptions);
     if (status < 300) {
       return reply;
     }
     if (status !== 503 || performance.now() > deadlineMs) {
-      throw new Error(reply.detail);
+      throw new ApiError(status, reply.detail);
     }
     switchReplica(baseUrl);
     await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
   }
 }
 
-export function getResource(path) {
-  return callApi("GET", path);
+export function getResource(path, options) {
+  return callApi("GET", path, undefined, options);
 }
 
-export function postQuery(path, body) {
-  return callApi("POST", path, JSON.stringify(body));
+export function postQuery(path, body, options) {
+  return callApi("POST", path, JSON.stringify(body), options);
 }
 
-/** Sends a logged request. All its attempts share one requestId, so it takes effect at most once. */
-export function submitRequest(method, path, body = {}) {
-  return callApi(method, path, JSON.stringify({ requestId: crypto.randomUUID(), ...body }));
+export async function downloadFile(path, fileName) {
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(await getResource(path, { isDownload: true, timeoutMs: DOWNLOAD_TIMEOUT_MS }));
+  link.download = fileName;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+/** Returns the requestId of the last request if it had the same `content` and an unknown outcome, or else a new one. */
+function acquireRequestId(content) {
+  const last = JSON.parse(sessionStorage.getItem(UNRESOLVED_REQUEST_KEY));
+  const isRetry = last?.content === content && Date.now() - last.timeMs < UNRESOLVED_REQUEST_LIFETIME_MS;
+  const requestId = isRetry ? last.requestId : crypto.randomUUID();
+  sessionStorage.setItem(UNRESOLVED_REQUEST_KEY, JSON.stringify({ content, requestId, timeMs: Date.now() }));
+  return requestId;
+}
+
+/**
+ * Sends a logged request, which takes effect at most once. If its outcome stays unknown and the user's next request is
+ * the same, even after a reload, that is a retry with the same requestId.
+ */
+export async function submitRequest(method, path, body = {}) {
+  const requestId = acquireRequestId(JSON.stringify([method, path, body]));
+  let isResolved = true;
+  try {
+    return await callApi(method, path, JSON.stringify({ requestId, ...body }));
+  } catch (error) {
+    isResolved = ![429, 503].includes(error.status);
+    error.message += isResolved ? "" : ". The outcome is unknown. Repeat the request: it takes effect only once.";
+    throw error;
+  } finally {
+    if (isResolved && sessionStorage.getItem(UNRESOLVED_REQUEST_KEY)?.includes(requestId)) {
+      sessionStorage.removeItem(UNRESOLVED_REQUEST_KEY);
+    }
+  }
 }
 
 /** A template tag that percent-encodes each interpolated value. */

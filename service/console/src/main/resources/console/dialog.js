@@ -1,17 +1,40 @@
 // Modal forms. They name the item that they act on, because a live table can move under the pointer.
 
-import { createElement } from "./dom.js";
+import { createButton, createElement } from "./dom.js";
 
 export const JUSTIFICATION_FIELD = { name: "justification", label: "Justification", required: true };
 
-function createField({ label, multiline, value, ...attributes }) {
-  const input = multiline
+function createInput({ multiline, options, value, ...attributes }) {
+  if (options) {
+    const createOption = ([key, text]) => createElement("option", { value: key, selected: key === value }, text);
+    return createElement("select", attributes, Object.entries(options).map(createOption));
+  }
+  return multiline
     ? createElement("textarea", { rows: 8, ...attributes }, value)
     : createElement("input", { autocomplete: "off", value, ...attributes });
-  return createElement("label", { class: attributes.type }, createElement("span", {}, label), input);
 }
 
-/** Shows a form, and calls `submit` with its values. It stays open, with the error, if `submit` fails. */
+/** A field has a `label` and an input's attributes, with `multiline` or `options`, which maps values to their labels. */
+export function createField({ label, ...input }) {
+  return createElement("label", { class: input.type }, createElement("span", {}, label), createInput(input));
+}
+
+/** Trims single-line values, and rejects a required field that has only spaces. */
+function readValues(form, fields) {
+  const values = Object.fromEntries(new FormData(form));
+  for (const { name, label, required, multiline } of fields.filter((field) => typeof values[field.name] === "string")) {
+    if (required && !values[name].trim()) {
+      throw new Error(`"${label}" must not be blank.`);
+    }
+    values[name] = multiline ? values[name] : values[name].trim();
+  }
+  return values;
+}
+
+/**
+ * Shows a form, and calls `submit` with its values. It stays open, with the error, if `submit` fails. `fields` may
+ * also contain DOM nodes.
+ */
 export function openDialog(title, fields, submitLabel, submit) {
   const message = createElement("p", { class: "error-text", role: "alert" });
   const submitButton = createElement("button", { class: "primary" }, submitLabel);
@@ -20,7 +43,7 @@ export function openDialog(title, fields, submitLabel, submit) {
     "form",
     {},
     createElement("h2", {}, title),
-    fields.map(createField),
+    fields.map((field) => (field instanceof Node ? field : createField(field))),
     message,
     createElement("div", { class: "actions" }, backButton, submitButton),
   );
@@ -29,7 +52,7 @@ export function openDialog(title, fields, submitLabel, submit) {
     event.preventDefault();
     submitButton.disabled = true;
     try {
-      await submit(Object.fromEntries(new FormData(form)));
+      await submit(readValues(form, fields));
       dialog.close();
     } catch (error) {
       message.textContent = error.message;
@@ -38,4 +61,9 @@ export function openDialog(title, fields, submitLabel, submit) {
   });
   document.body.append(dialog);
   dialog.showModal();
+}
+
+/** Returns a button that asks for confirmation, under a title that names `subject`, before it calls `submit`. */
+export function createConfirmedButton(label, subject, submit, fields = []) {
+  return createButton(`${label}…`, () => openDialog(`${label}: ${subject}`, fields, label, submit));
 }

@@ -1,6 +1,10 @@
 // Builds DOM nodes. Strings always become text nodes, so a name that contains markup stays text.
 
 const NOTIFICATION_DURATION_MS = 10_000;
+const COLLAPSED_ITEM_COUNT = 6;
+const TIMER_TEXT = /(?<= data-timer="">)[^<]*/g;
+
+const initialMarkups = new WeakMap();
 
 function populateElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
@@ -23,18 +27,26 @@ export function setChildren(element, ...children) {
   element.replaceChildren(...children.flat(Infinity).filter(isPresent));
 }
 
+/** Ignores what changes after creation: the text of a timer, an expanded list, a button that is busy. */
+function getInitialMarkup(element) {
+  if (!initialMarkups.has(element)) {
+    initialMarkups.set(element, element.outerHTML.replace(TIMER_TEXT, ""));
+  }
+  return initialMarkups.get(element);
+}
+
 /**
  * Like `setChildren`, but keeps each existing child that equals a new one, so that a periodic update loses neither a
  * click nor the focus. A kept child keeps its listeners: its markup must identify whatever they act on.
  */
 export function updateChildren(element, ...children) {
-  const oldChildren = new Map([...element.children].map((child) => [child.outerHTML, child]));
+  const oldChildren = new Map([...element.children].map((child) => [getInitialMarkup(child), child]));
   const newChildren = children
     .flat(Infinity)
     .filter(isPresent)
     .map((child) => {
-      const kept = oldChildren.get(child.outerHTML);
-      oldChildren.delete(child.outerHTML);
+      const kept = oldChildren.get(getInitialMarkup(child));
+      oldChildren.delete(getInitialMarkup(child));
       return kept ?? child;
     });
   for (const child of [...element.children].filter((oldChild) => !newChildren.includes(oldChild))) {
@@ -71,6 +83,28 @@ export function createButton(label, action, className = "") {
   return button;
 }
 
+/** Returns a list of nodes or strings. Those after the first `collapsedCount` are shown on request. */
+export function createLongList(items, collapsedCount = COLLAPSED_ITEM_COUNT) {
+  const createItems = (start, end) =>
+    createElement(
+      "ul",
+      {},
+      items.slice(start, end).map((item) => createElement("li", {}, item)),
+    );
+  return createElement(
+    "div",
+    { class: "long-list" },
+    createItems(0, collapsedCount),
+    items.length > collapsedCount &&
+      createElement(
+        "details",
+        {},
+        createElement("summary", {}, `${items.length - collapsedCount} more`),
+        createItems(collapsedCount),
+      ),
+  );
+}
+
 export function showNotification(text, className = "") {
   document.querySelector(".notification")?.remove();
   const element = createElement("div", { class: `notification ${className}`, role: "alert" }, text);
@@ -88,6 +122,18 @@ export function formatConstant(constant) {
   return constant.toLowerCase().replaceAll("_", " ");
 }
 
+export function formatTime(wallTimeMs) {
+  return new Date(wallTimeMs).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium", hourCycle: "h23" });
+}
+
+export function formatDuration(durationMs) {
+  const seconds = Math.max(0, Math.floor(durationMs / 1000));
+  if (seconds < 120) {
+    return `${seconds} s`;
+  }
+  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+}
+
 export function createBadge(constant) {
   return createElement("span", { class: "badge", "data-value": constant }, formatConstant(constant));
 }
@@ -98,4 +144,9 @@ export function formatStationUrl(station, selectedId) {
 
 export function createStationLink(label, station, selectedId) {
   return createElement("a", { href: formatStationUrl(station, selectedId) }, label);
+}
+
+/** Writes `parameters` to the URL of the current page without creating it again, so that a reload restores them. */
+export function setPageParameters(parameters) {
+  history.replaceState(null, "", `${location.hash.split("?")[0] || "#"}?${new URLSearchParams(parameters)}`);
 }

@@ -16,9 +16,9 @@ import {
   updateChildren,
 } from "./dom.js";
 import { getTagField, isPoint, isSwitch, isTagOn } from "./equipment.js";
-import { createTagActions } from "./list-pages.js";
 import { openPlan } from "./schedule-page.js";
 import { getStationName } from "./station-names.js";
+import { createTagActions } from "./tags-page.js";
 
 const PLANNED_KINDS = ["LINE", "TRANSFORMER", "BUSBAR"];
 

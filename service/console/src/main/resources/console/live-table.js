@@ -1,9 +1,9 @@
 // Tables that reload their rows when an event says that they may have changed.
 
-import { createElement, createStationLink, showError, updateChildren } from "./dom.js";
+import { createButton, createElement, createStationLink, showError, updateChildren } from "./dom.js";
 import { getStationName } from "./station-names.js";
 
-const MAX_ROW_COUNT = 200;
+const PAGE_ROW_COUNT = 100;
 const POLL_INTERVAL_MS = 1000;
 
 /** The columns that name the command of a decision, permit or override. */
@@ -12,8 +12,18 @@ export const COMMAND_COLUMNS = {
   Command: (row) => [`${row.action} `, createStationLink(row.device, row.station, row.device)],
 };
 
-/** `columns` maps each heading to a function from a row to its cell content. `loadRows` may be asynchronous. */
-export function createLiveTable(title, columns, loadRows) {
+/**
+ * `columns` maps each heading to a function from a row to its cell content. `loadRows` may be asynchronous. A long list
+ * has pages. Whenever another row is the first to satisfy `options.isCurrentRow`, the table shows its page.
+ * `options.actions` is shown beside the title.
+ */
+export function createLiveTable(title, columns, loadRows, options = {}) {
+  const { isCurrentRow = () => false, pageRowCount = PAGE_ROW_COUNT } = options;
+  let rows = [];
+  let pageIndex = 0;
+  let currentRowIndex = -1;
+  let showsAllRows = false;
+  const pager = createElement("div", { class: "actions pager" });
   const count = createElement("small");
   const body = createElement("tbody");
   const head = createElement(
@@ -28,21 +38,54 @@ export function createLiveTable(title, columns, loadRows) {
   const createRow = (row) =>
     createElement(
       "tr",
-      { "data-key": row.id },
+      { "data-key": row.id, class: isCurrentRow(row) && "current" },
       Object.values(columns).map((getCell) => createElement("td", {}, getCell(row))),
     );
+
+  function createPagerButton(label, isEnabled, update) {
+    const onClick = () => {
+      update();
+      renderRows();
+    };
+    return Object.assign(createButton(label, onClick, "repeatable"), { disabled: !isEnabled });
+  }
+
+  function renderRows() {
+    const pageCount = showsAllRows ? 1 : Math.ceil(rows.length / pageRowCount);
+    pageIndex = Math.max(0, Math.min(pageIndex, pageCount - 1));
+    const start = pageIndex * pageRowCount;
+    const visibleRows = showsAllRows ? rows : rows.slice(start, start + pageRowCount);
+    count.textContent =
+      pageCount > 1 ? `${start + 1}–${start + visibleRows.length} of ${rows.length}` : rows.length || "none";
+    head.hidden = rows.length === 0;
+    updateChildren(body, visibleRows.map(createRow));
+    updateChildren(
+      pager,
+      pageCount > 1 && [
+        createPagerButton("Previous", pageIndex > 0, () => pageIndex--),
+        createPagerButton("Next", pageIndex < pageCount - 1, () => pageIndex++),
+        createPagerButton("Show all", true, () => {
+          showsAllRows = true;
+        }),
+      ],
+    );
+  }
+
   return {
     element: createElement(
       "section",
       {},
-      createElement("h2", {}, title, count),
+      createElement("div", { class: "table-title" }, createElement("h2", {}, title, count), options.actions, pager),
       createElement("table", {}, head, body),
     ),
     async reloadRows() {
-      const rows = await loadRows();
-      count.textContent =
-        rows.length > MAX_ROW_COUNT ? `first ${MAX_ROW_COUNT} of ${rows.length}` : rows.length || "none";
-      updateChildren(body, rows.slice(0, MAX_ROW_COUNT).map(createRow));
+      rows = await loadRows();
+      const index = rows.findIndex(isCurrentRow);
+      if (index >= 0 && index !== currentRowIndex) {
+        pageIndex = Math.floor(index / pageRowCount);
+      }
+      currentRowIndex = index;
+      renderRows();
     },
   };
 }

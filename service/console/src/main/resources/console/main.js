@@ -1,29 +1,13 @@
-// Sign-in, the page frame, and navigation. A page is `{element, query, onEvent}`; `query` selects its events.
+// Sign-in, the page frame, and navigation.
 
-import { createAdministrationPage } from "./administration-page.js";
-import { getToken, signIn, signOut } from "./api.js";
-import { createButton, createElement, setChildren } from "./dom.js";
-import { createHealthPage } from "./health-page.js";
-import { createHistoryPage } from "./history-page.js";
-import { createOverridesPage, createPermitsPage, createTagsPage } from "./list-pages.js";
-import { createOverviewPage } from "./overview-page.js";
-import { createSchedulePage } from "./schedule-page.js";
-import { createSearchBox } from "./search-box.js";
+import { addSignOutListener, getToken, getUser, signIn } from "./api.js";
+import { createElement, setChildren } from "./dom.js";
+import { createHeader } from "./header.js";
+import { PAGES } from "./pages.js";
 import { loadStationNames } from "./station-names.js";
-import { createStationPage } from "./station-page.js";
-import { subscribeToEvents } from "./stream.js";
+import { subscribeToEvents, unsubscribeFromEvents } from "./stream.js";
 
-const PAGES = new Map([
-  ["grid", { title: "Grid", create: createOverviewPage }],
-  ["station", { create: createStationPage }],
-  ["permits", { title: "Commands", create: createPermitsPage, counter: "inDoubtCount" }],
-  ["overrides", { title: "Overrides", create: createOverridesPage, counter: "pendingOverrideCount" }],
-  ["tags", { title: "Tags", create: createTagsPage }],
-  ["schedule", { title: "Schedule", create: createSchedulePage }],
-  ["history", { title: "History", create: createHistoryPage }],
-  ["health", { title: "Health", create: createHealthPage }],
-  ["administration", { title: "Administration", create: createAdministrationPage }],
-]);
+let page = null;
 
 function showSignIn(message) {
   const input = createElement("input", {
@@ -51,48 +35,12 @@ function showSignIn(message) {
 
 async function startSession(token) {
   try {
-    const user = await signIn(token);
+    await signIn(token);
     await loadStationNames();
-    showConsole(user);
+    showConsole(getUser());
   } catch (error) {
     showSignIn(error.message);
   }
-}
-
-function createHeader(user) {
-  const links = [...PAGES]
-    .filter(([, page]) => page.title)
-    .map(([name, page]) => ({ name, page, element: createElement("a", { href: `#${name}` }, page.title) }));
-  const status = createElement("a", { class: "status", href: "#health" });
-  return {
-    element: createElement(
-      "header",
-      {},
-      createElement("img", { src: "/console/icon.svg", alt: "Interlock", width: 28 }),
-      createElement(
-        "nav",
-        {},
-        links.map((link) => link.element),
-      ),
-      createSearchBox(),
-      status,
-      createElement("strong", {}, user.name),
-      createButton("Sign out", signOut),
-    ),
-    selectPage(name) {
-      for (const link of links) {
-        link.element.classList.toggle("active", link.name === name);
-      }
-    },
-    showHeartbeat(heartbeat) {
-      const { id, freshStationCount, stationCount } = heartbeat.replica;
-      status.textContent = `${freshStationCount}/${stationCount} stations fresh · ${id} · version ${heartbeat.networkVersion}`;
-      status.classList.toggle("warning", freshStationCount < stationCount);
-      for (const link of links) {
-        link.element.dataset.count = heartbeat[link.page.counter] ?? 0;
-      }
-    },
-  };
 }
 
 function showConsole(user) {
@@ -108,7 +56,8 @@ function showConsole(user) {
   function showPage() {
     const [name, query] = location.hash.slice(1).split("?");
     const pageName = PAGES.has(name) ? name : "grid";
-    const page = PAGES.get(pageName).create({ user, parameters: new URLSearchParams(query) });
+    page?.onClose?.();
+    page = PAGES.get(pageName).create({ user, parameters: new URLSearchParams(query) });
     header.selectPage(pageName);
     setChildren(main, page.element);
     const onEvent = (type, data) => {
@@ -118,15 +67,37 @@ function showConsole(user) {
       }
     };
     subscribeToEvents(page.query, onEvent, (freshness) => {
+      main.inert = freshness === "stale" && !page.worksWithoutQuorum;
       if (document.body.dataset.freshness !== freshness) {
         document.body.dataset.freshness = freshness;
-        main.inert = freshness === "stale";
+        if (freshness === "stale") {
+          header.showHeartbeat(null);
+        }
       }
     });
   }
-  addEventListener("hashchange", showPage);
+  window.onhashchange = showPage;
   showPage();
 }
+
+/** The second click of a double click could hit another button that has appeared at the same position. */
+function suppressRepeatedClick(event) {
+  if (event.detail > 1 && event.target.closest("button:not(.repeatable)")) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}
+
+document.addEventListener("click", suppressRepeatedClick, { capture: true });
+
+addSignOutListener((message) => {
+  window.onhashchange = null;
+  unsubscribeFromEvents();
+  page?.onClose?.();
+  page = null;
+  delete document.body.dataset.freshness;
+  showSignIn(message);
+});
 
 if (getToken()) {
   startSession(getToken());

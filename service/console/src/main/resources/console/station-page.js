@@ -36,8 +36,8 @@ export function createStationPage({ user, parameters }) {
     { class: "toolbar" },
     title,
     createLegend(),
-    createButton("−", () => diagram?.zoomBy(1 / ZOOM_STEP)),
-    createButton("+", () => diagram?.zoomBy(ZOOM_STEP)),
+    createButton("−", () => diagram?.zoomBy(1 / ZOOM_STEP), "repeatable"),
+    createButton("+", () => diagram?.zoomBy(ZOOM_STEP), "repeatable"),
     zoomTargets,
   );
   const element = createElement(

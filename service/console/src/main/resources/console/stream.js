@@ -3,7 +3,7 @@
 // A heartbeat says how long after the request the state was confirmed. Adding that to the time at which the request was
 // sent gives a lower bound on this machine's clock, so a stream that is delayed on the way counts as old.
 
-import { getBaseUrl, sendRequest, signOut, switchReplica } from "./api.js";
+import { getBaseUrl, sendRequest, switchReplica } from "./api.js";
 
 const MAX_STATE_AGE_MS = 1500;
 const CHECK_INTERVAL_MS = 100;
@@ -42,6 +42,12 @@ export function subscribeToEvents(query, onEvent, onFreshness) {
   checkFreshness();
 }
 
+export function unsubscribeFromEvents() {
+  connection?.controller.abort();
+  connection = null;
+  subscriber = null;
+}
+
 function openConnection() {
   connection?.controller.abort();
   const opened = {
@@ -60,9 +66,6 @@ function openConnection() {
 async function readEvents(opened) {
   const url = `${opened.baseUrl}/v1/events?${new URLSearchParams(subscriber.query)}`;
   const response = await sendRequest(url, { signal: opened.controller.signal });
-  if (response.status === 401) {
-    signOut();
-  }
   if (!response.ok || opened !== connection) {
     return;
   }

@@ -6,7 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Shortens names to fit a diagram. The console shows the full name on hover and on selection. */
-final class Names {
+public final class Names {
     private static final int MAX_SUFFIX_LENGTH = 7;
 
     /** The last word or, if it is a number after a short word, both. */
@@ -39,7 +39,7 @@ final class Names {
     }
 
     /** The importers and the generator name a busbar's node in this way. */
-    static boolean isBusbarName(String name) {
+    public static boolean isBusbarName(String name) {
         return name.toLowerCase(Locale.ROOT).startsWith("busbar");
     }
 

@@ -2,6 +2,7 @@ package io.interlock.console.view;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.interlock.console.diagram.Names;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
@@ -9,9 +10,12 @@ import io.interlock.core.model.ModelDefinition.Branch;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.SearchHit.Kind;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,7 +33,7 @@ public final class ModelSearch {
             throw new InvalidInputException("The search text must have 1 to " + MAX_TEXT_LENGTH + " characters");
         }
         List<String> words = List.of(query.toLowerCase(Locale.ROOT).split("\\s+"));
-        return listElements(model)
+        return listElements(model, EnumSet.allOf(Kind.class))
                 .filter(hit -> containsAll(hit, words))
                 .sorted(Comparator.comparing(
                         hit -> !hit.name().equalsIgnoreCase(query) && !hit.id().equalsIgnoreCase(query)))
@@ -42,24 +46,49 @@ public final class ModelSearch {
         return words.stream().allMatch(searchable::contains);
     }
 
-    private static Stream<SearchHit> listElements(GridModel model) {
-        IdIndex stations = model.getStations();
+    static Stream<SearchHit> listElements(GridModel model, Set<Kind> kinds) {
+        return kinds.stream().sorted().flatMap(kind -> listElements(model, kind));
+    }
+
+    private static Stream<SearchHit> listElements(GridModel model, Kind kind) {
+        IdIndex nodes = model.getNodes();
         IdIndex points = model.getPoints();
-        return Stream.of(
-                        IntStream.range(0, stations.size())
-                                .mapToObj(index -> createHit(
-                                        model, Kind.STATION, stations.getId(index), stations.getName(index), index)),
-                        model.getDefinition().lines().stream().map(line -> createBranchHit(model, Kind.LINE, line)),
-                        model.getDefinition().transformers().stream()
-                                .map(branch -> createBranchHit(model, Kind.TRANSFORMER, branch)),
-                        IntStream.range(0, points.size())
-                                .mapToObj(point -> createHit(
-                                        model,
-                                        model.isSwitch(point) ? Kind.SWITCH : Kind.SENSOR,
-                                        points.getId(point),
-                                        points.getName(point),
-                                        model.getPointStation(point))))
-                .flatMap(Function.identity());
+        return switch (kind) {
+            case STATION -> createHits(model, kind, model.getStations(), station -> true, station -> station);
+            case LINE -> model.getDefinition().lines().stream().map(line -> createBranchHit(model, kind, line));
+            case TRANSFORMER ->
+                model.getDefinition().transformers().stream().map(branch -> createBranchHit(model, kind, branch));
+            case BUSBAR, NODE ->
+                createHits(
+                        model,
+                        kind,
+                        nodes,
+                        node -> Names.isBusbarName(nodes.getName(node)) == (kind == Kind.BUSBAR),
+                        model::getNodeStation);
+            case SWITCH, SENSOR ->
+                createHits(
+                        model,
+                        kind,
+                        points,
+                        point -> model.isSwitch(point) == (kind == Kind.SWITCH),
+                        model::getPointStation);
+            case LOAD ->
+                createHits(
+                        model,
+                        kind,
+                        model.getLoads(),
+                        load -> true,
+                        load -> model.getNodeStation(nodes.requireIndex(
+                                model.getDefinition().loads().get(load).node())));
+        };
+    }
+
+    private static Stream<SearchHit> createHits(
+            GridModel model, Kind kind, IdIndex ids, IntPredicate filter, IntUnaryOperator stationGetter) {
+        return IntStream.range(0, ids.size())
+                .filter(filter)
+                .mapToObj(index ->
+                        createHit(model, kind, ids.getId(index), ids.getName(index), stationGetter.applyAsInt(index)));
     }
 
     private static SearchHit createBranchHit(GridModel model, Kind kind, Branch branch) {

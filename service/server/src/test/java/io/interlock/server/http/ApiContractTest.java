@@ -95,7 +95,7 @@ class ApiContractTest {
         callOperation("get", "/v1/stations/{station}/coloring", ENCODED_STATION, "operator", "");
         description.get("paths").forEachEntry((path, operations) -> {
             if (!path.contains("{")
-                    && !path.equals("/v1/search")
+                    && !List.of("/v1/search", "/v1/element").contains(path)
                     && operations
                             .at("/get/responses/200/content/application~1json")
                             .has("schema")) {
@@ -123,6 +123,7 @@ class ApiContractTest {
             GET  | /v1/status             | nobody   | ``                                              | 401 | token
             GET  | /v1/backup             | operator | ``                                              | 403 | ADMINISTRATOR
             GET  | /v1/events?station=Z   | operator | ``                                              | 404 | Z
+            GET  | /v1/element?name=Q7    | operator | ``                                              | 404 | Q7
             GET  | /v1/decisions/d7       | operator | ``                                              | 404 | d7
             GET  | /v1/changes/c7/model   | admin1   | ``                                              | 404 | c7
             GET  | /console/..%2Fmain.js  | operator | ``                                              | 404 | ../main.js

@@ -3,12 +3,17 @@ package io.interlock.systemtests.controlroom;
 import static io.interlock.core.testing.Polling.waitUntil;
 
 import io.interlock.systemtests.harness.Programs;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.openqa.selenium.By;
 import org.openqa.selenium.InvalidElementStateException;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoSuchElementException;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -26,7 +31,7 @@ final class Browser implements AutoCloseable {
                 .setBinary(Programs.requireProgram("chromium").toFile())
                 .addArguments(
                         "--headless",
-                        "--window-size=1800,1100",
+                        "--window-size=1280,900",
                         "--disable-gpu",
                         "--disable-quic",
                         "--disable-dev-shm-usage")
@@ -49,7 +54,34 @@ final class Browser implements AutoCloseable {
     void signIn(String url, String token) {
         driver.get(url);
         typeText("[name=token]", token + Keys.ENTER);
-        waitForElement("[data-freshness=current] .tile");
+        waitForElement("[data-freshness=current]");
+    }
+
+    /** Opens the page whose URL has {@code fragment}, and waits for its first heartbeat. */
+    void openPage(String fragment) {
+        driver.executeAsyncScript("location.hash = arguments[0]; setTimeout(arguments[1], 50)", fragment);
+        waitForElement("[data-freshness=current]");
+    }
+
+    void reloadPage() {
+        driver.navigate().refresh();
+        waitForElement("[data-freshness=current]");
+    }
+
+    /** Writes {@code name}.png to the directory in the environment variable SCREENSHOT_DIRECTORY, if that is set. */
+    void saveScreenshot(String name) {
+        String directory = System.getenv("SCREENSHOT_DIRECTORY");
+        try {
+            if (directory != null) {
+                Files.write(Path.of(directory, name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Object executeScript(String script, Object... arguments) {
+        return driver.executeScript(script, arguments);
     }
 
     /** Opens the station of an element through the search box, which also selects the element. */

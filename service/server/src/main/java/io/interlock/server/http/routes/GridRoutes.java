@@ -4,6 +4,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 
 import io.interlock.console.diagram.StationDiagram;
 import io.interlock.console.diagram.StationLayout;
+import io.interlock.console.view.ElementResolver;
 import io.interlock.console.view.GridView;
 import io.interlock.console.view.ModelSearch;
 import io.interlock.core.api.StationLink;
@@ -16,9 +17,14 @@ import io.interlock.server.http.events.EventHub;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Views of the grid, schedules and plans. None of them changes state. */
 final class GridRoutes {
@@ -55,6 +61,10 @@ final class GridRoutes {
                         .addQueryParameter(
                                 "text", "Words that must all occur in the name, the id or the station's name.")
                         .replyWithList(SearchHit.class, this::searchModel),
+                Route.define(GET, "/v1/element", "Get the one station or piece of equipment with an id or name")
+                        .addQueryParameter("name", "An id, a name or \"NAME at STATION\", in any letter case.")
+                        .addQueryParameter("kinds", "A comma-separated list of kinds; by default all.")
+                        .replyWith(SearchHit.class, this::resolveElement),
                 Route.define(GET, "/v1/events", "Stream changes as server-sent events")
                         .addQueryParameter("types", "A comma-separated list of event types.")
                         .addQueryParameter("station", "Adds \"station\" events for this station id.")
@@ -74,6 +84,20 @@ final class GridRoutes {
                         state.getModel(),
                         state.getEncodedModel().hash(),
                         GridView.requireStation(state.getModel(), station)));
+    }
+
+    private CompletableFuture<Content> resolveElement(Exchange exchange) {
+        String name = exchange.getParameter("name");
+        Set<SearchHit.Kind> allKinds = EnumSet.allOf(SearchHit.Kind.class);
+        Set<SearchHit.Kind> kinds = exchange.parseParameter(
+                "kinds",
+                "a list of " + allKinds,
+                text -> Arrays.stream(text.split(",", -1))
+                        .map(kind -> SearchHit.Kind.valueOf(kind.strip().toUpperCase(Locale.ROOT)))
+                        .collect(Collectors.toSet()));
+        return context.readState(
+                exchange,
+                state -> ElementResolver.requireElement(state.getModel(), kinds == null ? allKinds : kinds, name));
     }
 
     private CompletableFuture<Content> searchModel(Exchange exchange) {

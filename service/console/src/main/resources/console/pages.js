@@ -1,0 +1,27 @@
+// The pages by the name in their URL, in the order of the navigation bar.
+//
+// `title` adds a link, in the menu if `isInMenu`. `counter` names the heartbeat field that the link shows.
+// `create({user, parameters})` returns `{element, query, onEvent}`, where `query` selects the page's events. It may add
+// `onClose()`, and `worksWithoutQuorum` if the page stays usable while there is no current data.
+
+import { createAdministrationPage } from "./administration-page.js";
+import { createHealthPage } from "./health-page.js";
+import { createHistoryPage } from "./history-page.js";
+import { createOverridesPage } from "./overrides-page.js";
+import { createOverviewPage } from "./overview-page.js";
+import { createPermitsPage } from "./permits-page.js";
+import { createSchedulePage } from "./schedule-page.js";
+import { createStationPage } from "./station-page.js";
+import { createTagsPage } from "./tags-page.js";
+
+export const PAGES = new Map([
+  ["grid", { title: "Grid", create: createOverviewPage }],
+  ["station", { create: createStationPage }],
+  ["permits", { title: "Commands", create: createPermitsPage, counter: "inDoubtCount" }],
+  ["overrides", { title: "Overrides", create: createOverridesPage, counter: "pendingOverrideCount" }],
+  ["tags", { title: "Tags", create: createTagsPage }],
+  ["schedule", { title: "Schedule", create: createSchedulePage }],
+  ["history", { title: "History", create: createHistoryPage }],
+  ["health", { title: "Health", create: createHealthPage, isInMenu: true }],
+  ["administration", { title: "Administration", create: createAdministrationPage, isInMenu: true }],
+]);

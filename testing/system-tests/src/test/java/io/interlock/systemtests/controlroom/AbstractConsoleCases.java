@@ -1,0 +1,38 @@
+package io.interlock.systemtests.controlroom;
+
+import static io.interlock.core.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.systemtests.harness.TestCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/**
+ * Cases that {@link ConsoleTest} runs on its cluster, each with {@link #browser} signed in as operator1. Line L1 is
+ * tapped, with ends at S1, S2 and S3. The name of S1 is {@link #MARKUP}.
+ */
+abstract class AbstractConsoleCases {
+    static final String MARKUP = "<b class=injected>Ashby</b>";
+
+    TestCluster cluster;
+    Browser browser;
+
+    @BeforeEach
+    void openConsole() {
+        cluster = ConsoleTest.getCluster();
+        cluster.getReplicaIds()
+                .forEach(id -> waitUntil(
+                        () -> cluster.openSession("operator1", id).getStatus().join(),
+                        status -> status.ready() && status.freshStationCount() == status.stationCount()));
+        browser = new Browser();
+        browser.signIn(cluster.getUrl("r1"), cluster.getClusterFile().getToken("operator1"));
+    }
+
+    @AfterEach
+    void closeConsole() {
+        try (Browser closing = browser) {
+            assertThat(closing.countElements(".injected")).isZero();
+            assertThat(closing.getScriptErrors()).isEmpty();
+        }
+    }
+}
