@@ -2,6 +2,7 @@ package io.interlock.replica;
 
 import io.interlock.archive.Archive;
 import io.interlock.archive.History;
+import io.interlock.core.state.ModelCache;
 import io.interlock.replication.ReplicatedLog;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Network;
@@ -31,6 +32,7 @@ public record ReplicaEnvironment(
         ReplicatedLog log,
         Archive archive,
         History history,
+        ModelCache models,
         InstantSource wallClock,
         RandomGenerator random,
         MeterRegistry meterRegistry,

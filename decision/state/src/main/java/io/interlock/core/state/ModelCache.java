@@ -5,6 +5,8 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.table.CompiledModel;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ public final class ModelCache {
     private final Function<EncodedModel, ModelDefinition> decoder;
     private final LinkedHashMap<String, CompiledModel> modelsByHash = new LinkedHashMap<>(CAPACITY, 1, true);
 
+    private final Map<String, CompiledModel> compilationsByHash = new ConcurrentHashMap<>();
+
     public ModelCache(Function<EncodedModel, ModelDefinition> decoder) {
         this.decoder = decoder;
     }
@@ -29,7 +33,14 @@ public final class ModelCache {
 
     CompiledModel getCompiledModel(EncodedModel model) {
         CompiledModel cached = findModel(model.hash());
-        return cached != null ? cached : storeModel(new CompiledModel(model, GridModel.compile(decoder.apply(model))));
+        if (cached != null) {
+            return cached;
+        }
+        // A second thread that needs the same model waits for the first one's result.
+        CompiledModel compiled = compilationsByHash.computeIfAbsent(
+                model.hash(), hash -> storeModel(new CompiledModel(model, GridModel.compile(decoder.apply(model)))));
+        compilationsByHash.remove(model.hash());
+        return compiled;
     }
 
     private synchronized @Nullable CompiledModel findModel(String hash) {

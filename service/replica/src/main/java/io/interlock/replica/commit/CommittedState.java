@@ -11,7 +11,6 @@ import io.interlock.core.state.UserDirectory;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.BinaryCodec;
-import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.CommitListener;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.archiving.ArchiveCopier;
@@ -32,23 +31,26 @@ public final class CommittedState {
     private static final long MODEL_SNAPSHOT_DELAY_MS = 1_000;
 
     private final ReplicaEnvironment environment;
-    private final ModelCache models = new ModelCache(ModelCodec::decodeModel);
+    private final ModelCache models;
     private final ArchiveWriter archiveWriter;
     private final RecordOverlay unwrittenRecords;
     private final List<CommitListener> listeners = new ArrayList<>();
 
     private final List<Consumer<EncodedEntry>> entryListeners = new ArrayList<>();
     private final LogTimeLowerBound logTimeBound = new LogTimeLowerBound();
-    private InterlockState state = new InterlockState(models);
+    private InterlockState state;
     private long archivedVersion;
     private long snapshotDueLogTimeMs = Long.MAX_VALUE;
     private List<RestorePoint> restores = new ArrayList<>();
-    private volatile UserDirectory publishedUsers = state.getUserDirectory();
+    private volatile UserDirectory publishedUsers;
     private volatile @Nullable GridModel publishedModel;
     private volatile int publishedFormatLevel = FormatLevel.OLDEST;
 
     public CommittedState(ReplicaEnvironment environment) {
         this.environment = environment;
+        models = environment.models();
+        state = new InterlockState(models);
+        publishedUsers = state.getUserDirectory();
         archiveWriter = new ArchiveWriter(environment.archive(), environment.history());
         unwrittenRecords = new RecordOverlay(archiveWriter);
     }

@@ -8,6 +8,7 @@ import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.protocol.gateway.ReplicaToGateway;
@@ -90,6 +91,7 @@ public final class InMemoryCluster implements AutoCloseable {
                         createLog(id, network),
                         new Archive(new MemoryStore()),
                         new History(new MemoryStore(), Duration.ZERO, Long.MAX_VALUE),
+                        new ModelCache(ModelCodec::decodeModel),
                         InstantSource.system(),
                         new SplittableRandom(1),
                         new SimpleMeterRegistry(),

@@ -4,6 +4,8 @@ import io.interlock.archive.Archive;
 import io.interlock.archive.BackupFile;
 import io.interlock.archive.History;
 import io.interlock.archive.store.MemoryStore;
+import io.interlock.core.state.ModelCache;
+import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaSettings;
@@ -126,6 +128,7 @@ public final class SimulatedReplica {
                 new ObservedLog(process, log, observers),
                 new Archive(archiveStore),
                 new History(historyStore, Duration.ofHours(1), Long.MAX_VALUE),
+                new ModelCache(ModelCodec::decodeModel),
                 () -> {
                     process.advanceClock(Duration.ofMillis(decisionDurationMs).toNanos());
                     return Instant.ofEpochMilli(wallOffsetMs).plusNanos(world.getTimeNs());

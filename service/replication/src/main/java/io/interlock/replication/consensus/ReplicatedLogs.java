@@ -97,6 +97,15 @@ public final class ReplicatedLogs {
         });
     }
 
+    /** Returns the application state of the newest snapshot, or null. It takes no lock, so use the result only as a hint. */
+    public static byte @Nullable [] peekSnapshot(Storage storage) {
+        try {
+            return new SnapshotStore(storage).loadSnapshot().applicationState();
+        } catch (IOException | CorruptDataException failure) {
+            return null; // Opening the log reports it.
+        }
+    }
+
     private static void checkIncarnation(long incarnation, long previousIncarnation) {
         if (incarnation <= previousIncarnation) {
             throw new IllegalArgumentException(

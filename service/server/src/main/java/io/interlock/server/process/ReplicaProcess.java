@@ -5,9 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.archive.Archive;
 import io.interlock.archive.History;
 import io.interlock.archive.ReplicaStores;
+import io.interlock.core.state.ModelCache;
+import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaSettings;
+import io.interlock.replica.commit.ReplicaSnapshot;
 import io.interlock.replica.monitoring.StateLoopWatchdog;
 import io.interlock.replica.node.Replica;
 import io.interlock.replication.ReplicatedLog;
@@ -32,6 +36,7 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,6 +52,9 @@ public final class ReplicaProcess implements AutoCloseable {
 
     /** Archiving, a snapshot, two model compilations, the alarm scan and shadow observations can run at once. */
     private static final int BACKGROUND_THREAD_COUNT = 6;
+
+    private static final Executor START_UP_EXECUTOR =
+            task -> Thread.ofPlatform().name("start-up").daemon().start(task);
 
     private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
     private final CompletableFuture<String> fatalError = new CompletableFuture<>();
@@ -84,9 +92,17 @@ public final class ReplicaProcess implements AutoCloseable {
 
     private void startServices(ReplicaConfiguration configuration) {
         ReplicaSettings settings = configuration.createReplicaSettings();
+        // In a cold JVM the model, TLS and the stores each take several 100 ms to load.
+        ModelCache models = new ModelCache(ModelCodec::decodeModel);
+        var unused = CompletableFuture.runAsync(() -> preloadModels(configuration, models), START_UP_EXECUTOR);
+        TlsFiles tlsFiles =
+                TlsFiles.locate(configuration.tlsDirectory(), new Identity(Identity.Role.REPLICA, configuration.id()));
+        CompletableFuture<Network> network =
+                CompletableFuture.supplyAsync(() -> NettyNetwork.createWithTls(tlsFiles), START_UP_EXECUTOR);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         ReplicaStores.OpenedArchive opened = ReplicaStores.openArchive(configuration.dataDirectory());
-        ReplicaEnvironment environment = createEnvironment(configuration, addResource(opened.archive()), registry);
+        ReplicaEnvironment environment =
+                createEnvironment(configuration, addResource(opened.archive()), models, network, registry);
         new JvmMemoryMetrics().bindTo(registry);
         new DiskSpaceMetrics(configuration.dataDirectory().toFile()).bindTo(registry);
         Replica replica = Replica.start(settings, environment);
@@ -103,15 +119,35 @@ public final class ReplicaProcess implements AutoCloseable {
                 configuration.http().address());
     }
 
+    /** Only fills {@code models}, so a failure is reported when the snapshot is installed. */
+    private static void preloadModels(ReplicaConfiguration configuration, ModelCache models) {
+        byte[] snapshot = ReplicatedLogs.peekSnapshot(configuration.createLogStorage());
+        if (snapshot != null) {
+            BinaryCodec.decode(snapshot, ReplicaSnapshot.class).restoreState(models);
+        }
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> task) {
+        try {
+            return task.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
     private ReplicaEnvironment createEnvironment(
-            ReplicaConfiguration configuration, Archive archive, MeterRegistry registry) {
+            ReplicaConfiguration configuration,
+            Archive archive,
+            ModelCache models,
+            CompletableFuture<Network> pendingNetwork,
+            MeterRegistry registry) {
         ReplicationSettings replicationSettings = configuration.createReplicationSettings();
-        Identity identity = new Identity(Identity.Role.REPLICA, configuration.id());
-        Network network = NettyNetwork.createWithTls(TlsFiles.locate(configuration.tlsDirectory(), identity));
+
         History history = addResource(ReplicaStores.openHistory(
                 configuration.dataDirectory(),
                 configuration.getHistoryRetention(),
                 configuration.computeHistoryMaxBytes()));
+        Network network = awaitResult(pendingNetwork);
         Executor logExecutor = createExecutor("log-writer", 1);
         Executor snapshotExecutor = createExecutor("log-snapshot", 2);
         Executor encoderExecutor = createExecutor("log-encoder", 1);
@@ -145,6 +181,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 log,
                 archive,
                 history,
+                models,
                 InstantSource.system(),
                 new SecureRandom(),
                 registry,
