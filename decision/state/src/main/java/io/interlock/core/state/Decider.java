@@ -10,10 +10,8 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -34,8 +32,6 @@ public final class Decider {
     private final BiConsumer<LogEntry, Effects> sink;
     /** The gateways whose links date from an earlier term, until they send a batch in this one. */
     private final Set<String> unconfirmedGateways = new TreeSet<>();
-
-    private final Map<String, WatermarkThrottle> throttlesByGateway = new HashMap<>();
 
     private long termStartMs;
     private long logTimeMs;
@@ -128,12 +124,8 @@ public final class Decider {
     /** Emits the part of {@code batch} that is new and valid, if any. */
     public TelemetryResult decideTelemetry(TelemetryBatch batch) {
         unconfirmedGateways.remove(batch.gateway());
-        if (batch.hasAllLinks()) {
-            throttlesByGateway.remove(batch.gateway());
-        }
-        WatermarkThrottle throttle =
-                throttlesByGateway.computeIfAbsent(batch.gateway(), gateway -> new WatermarkThrottle());
-        return new TelemetryFilter(state, batch.gateway(), throttle, logTimeMs, this::emitEntry).filterBatch(batch);
+
+        return new TelemetryFilter(state, batch.gateway(), logTimeMs, this::emitEntry).filterBatch(batch);
     }
 
     private void requireGreaterIncarnation(long incarnation) {

@@ -32,7 +32,7 @@ final class TelemetryFilter {
     private final IdIndex stationIds;
     private final StationTable stations;
     private final String gateway;
-    private final WatermarkThrottle throttle;
+
     private final long logTimeMs;
     private final ReportTrimmer trimmer;
     private final Consumer<EntryContent> sink;
@@ -42,15 +42,11 @@ final class TelemetryFilter {
     private Set<String> followedStations = Set.of();
 
     /** Creates a filter for one batch. {@code sink} must apply each entry to {@code state} before it returns. */
-    TelemetryFilter(
-            InterlockState state,
-            String gateway,
-            WatermarkThrottle throttle,
-            long logTimeMs,
-            Consumer<EntryContent> sink) {
+    TelemetryFilter(InterlockState state, String gateway, long logTimeMs, Consumer<EntryContent> sink) {
+
         this.state = state;
         this.gateway = gateway;
-        this.throttle = throttle;
+
         this.logTimeMs = logTimeMs;
         this.sink = sink;
         stationIds = state.getModel().getStations();
@@ -110,7 +106,7 @@ final class TelemetryFilter {
 
     /** A watermark can end a dispatched command, so a station with one gets them all. */
     private boolean canSkipReport(int station, StationStream stream, StationReport report) {
-        return throttle.canSkipReport(report, stream, logTimeMs)
+        return WatermarkThrottle.canSkipReport(report, stream, logTimeMs)
                 && state.getTables().permits().getDevicesInField(station).isEmpty();
     }
 

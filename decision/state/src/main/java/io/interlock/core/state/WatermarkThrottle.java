@@ -3,12 +3,10 @@ package io.interlock.core.state;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.StationReport.Watermark;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
- * Finds the reports on one gateway connection that need no log entry, because the station's other gateway has just
- * proved it fresh. Skipping one only makes readings look older. journal/gateway-batching.md has the gain and the cost.
+ * Finds the reports that need no log entry, because the station's other gateway has just
+ * proved it fresh. Skipping one only makes readings look older, because a gateway repeats the range of a report without data in its next one. journal/gateway-batching.md has the gain and the cost.
  */
 final class WatermarkThrottle {
     /** More than half a probe interval, so that the watermarks of only one gateway remain. */
@@ -17,34 +15,17 @@ final class WatermarkThrottle {
     /** A station whose readings are older than this gets every watermark. */
     private static final long MAX_AGE_MS = 500;
 
-    private final Map<String, StationReport> previousReportsByStation = new HashMap<>();
-    private boolean repeatsRanges;
+    private WatermarkThrottle() {}
 
     /** Returns true if {@code report}, which continues {@code stream}, has no data and only a slightly newer watermark. */
-    boolean canSkipReport(StationReport report, StationStream stream, long logTimeMs) {
+    static boolean canSkipReport(StationReport report, StationStream stream, long logTimeMs) {
         Watermark offered = report.watermark();
         Watermark applied = stream.watermark();
         if (report.hasData() || offered == null || applied == null) {
             return false;
         }
-        if (!repeatsRanges) {
-            detectRepeatedRange(report);
-        }
-        return (repeatsRanges || report.toSequence() <= stream.sequence())
-                && offered.term() == applied.term()
+        return offered.term() == applied.term()
                 && offered.logTimeMs() - applied.logTimeMs() < MIN_ADVANCE_MS
                 && stream.getAgeMs(logTimeMs) <= MAX_AGE_MS;
-    }
-
-    /**
-     * A gateway repeats the range of a report without data in its next one. Version 1.0.0 does not, so skipping its
-     * report would leave a gap.
-     */
-    private void detectRepeatedRange(StationReport report) {
-        StationReport previous = previousReportsByStation.put(report.station(), report);
-        if (previous != null && previous.epoch() == report.epoch() && report.fromSequence() < previous.toSequence()) {
-            repeatsRanges = true;
-            previousReportsByStation.clear();
-        }
     }
 }

@@ -29,14 +29,6 @@ class WatermarkThrottleTest {
     }
 
     @Test
-    void logsEveryRangeOfAGatewayThatDoesNotRepeatThem() {
-        for (int sequence = 0; sequence < 10; sequence++) {
-            interlock.advanceSilently(10);
-            assertThat(sendWatermark("g1", sequence, sequence + 1, 0)).isTrue();
-        }
-    }
-
-    @Test
     void logsEveryWatermarkOfALaggingStation() {
         interlock.advanceSilently(1_500);
         for (int count = 0; count < 10; count++) {
