@@ -42,6 +42,7 @@ final class FakeLeader implements ConnectionHandler {
     long term;
     long incarnation = 1;
     boolean isCommitting = true;
+int connectionCount;
     private final Map<String, Boolean> linkStates = new ConcurrentHashMap<>();
     private final Queue<GatewayToReplica> messages = new ConcurrentLinkedQueue<>();
     private final EventLoop loop;
@@ -125,7 +126,7 @@ final class FakeLeader implements ConnectionHandler {
 
     @Override
     public void onOpen(Connection openedConnection) {
-        connection = openedConnection;
+        connection = openedConnection; connectionCount++;
         sendHeartbeat();
     }
 

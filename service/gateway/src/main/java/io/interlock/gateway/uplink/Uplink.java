@@ -278,9 +278,11 @@ public final class Uplink implements LeaderChannel {
         long nowNs = loop.getMonotonicTimeNs();
         boolean isLeaderBuildingCatalog =
                 leader != null && leader.isAwaitingCatalog && nowNs - leader.lastHeartbeatNs <= PROGRESS_TIMEOUT_NS;
-        if (nowNs - lastProgressNs > (isLeaderBuildingCatalog ? CATALOG_TIMEOUT_NS : PROGRESS_TIMEOUT_NS)) {
+        // During an election, a connection that answers keep-alives is about to be needed.
+        if (leader != null
+                && nowNs - lastProgressNs > (isLeaderBuildingCatalog ? CATALOG_TIMEOUT_NS : PROGRESS_TIMEOUT_NS)) {
             lastProgressNs = nowNs;
-            replicas.forEach(replica -> replica.close("no leader responded within the timeout"));
+            replicas.forEach(replica -> replica.close("the leader made no progress within the timeout"));
         } else {
             replicas.forEach(replica -> replica.sendMessage(new KeepAlive()));
             replicas.stream()
