@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -343,5 +344,23 @@ class ReplicaServiceTest {
         world.runFor(MILLISECONDS.toNanos(10));
         assertThat(leader.getService().getStatus().members()).hasSize(2);
         assertRejected(leader.getService().removeMember("r9"), Rejection.Kind.INVALID);
+    }
+
+    @Test
+    void floodOfStudiesIsShedWithoutAffectingOtherUsersOrPreviews() {
+        List<CompletableFuture<Long>> flood = Stream.generate(
+                        () -> leader.getService().queryStateCopy("alice", QueryClass.STUDY, InterlockState::getVersion))
+                .limit(1_000)
+                .toList();
+        CompletableFuture<Long> preview =
+                leader.getService().queryStateCopy("alice", QueryClass.INTERACTIVE, InterlockState::getVersion);
+        CompletableFuture<Long> otherStudy =
+                leader.getService().queryStateCopy("bob", QueryClass.STUDY, InterlockState::getVersion);
+
+        group.awaitResult(CompletableFuture.allOf(preview, otherStudy));
+
+        assertThat(flood)
+                .filteredOn(query -> !query.isCompletedExceptionally())
+                .hasSize(QueryClass.STUDY.getMaxPendingPerUser());
     }
 }

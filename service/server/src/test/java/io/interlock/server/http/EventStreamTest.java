@@ -6,6 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.model.Position;
 import io.interlock.protocol.codec.Json;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -89,6 +93,30 @@ class EventStreamTest {
                                 .collect(Collectors.toSet()))
                         .isEqualTo(Set.copyOf(requestIds));
             }
+        }
+    }
+
+    @Test
+    void oneUserGetsHalfOfTheStreams() {
+        HttpRequest request =
+                replica.createRequest("/v1/events?types=tag&after=0", "admin1").build();
+        HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        try {
+            List<CompletableFuture<HttpResponse<InputStream>>> responses = Stream.generate(
+                            () -> client.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()))
+                    .limit(300)
+                    .toList();
+
+            assertThat(responses)
+                    .filteredOn(response -> response.join().statusCode() == 200)
+                    .hasSizeBetween(1, 256);
+            try (Stream<String> stream = replica.streamLines(replica.createRequest("/v1/events?after=0", "admin2"))) {
+                assertThat(readEvent(stream.iterator(), "heartbeat").has("networkVersion"))
+                        .isTrue();
+            }
+        } finally {
+            client.shutdownNow();
         }
     }
 
