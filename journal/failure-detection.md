@@ -112,3 +112,35 @@ in routes that no warm-up had run, much of it building Jackson serializers. Its 
 In the last row the slowest answer took 134 ms, no request failed, and each kill took one term. Running C2 under `SCHED_IDLE`
 instead of limiting its threads gave a median of 84 ms, but one extra election. Preferring the replica that has run longest was
 not needed.
+
+## One-way and lossy links
+
+**Problem.** With five replicas at three sites, 20 ms apart, two faults missed 250 ms: a leader that can send but not receive, and
+the loss of a site while 2% of the packets between sites are lost.
+
+A leader that receives nothing kept its followers content for 150 ms, until it stepped down. Stepping down sooner would also depose a
+leader whose followers only paused. It now reports after 40 ms that it hears no quorum, and stops sending entries. Its followers wait
+15 ms more and start a pre-vote, which fails if the leader has recovered.
+
+Without a site, all three survivors are needed in five sequential round trips, and one lost packet stalls a connection for 25 to 35 ms.
+After any control connection was silent for 25 ms, a replica therefore sends each control frame on the idle bulk connection too, for 2 s.
+The receiver takes the first of the two. Doing so always would double the consensus thread's writes, and UDP would need a second secure
+transport; neither was built.
+
+`SiteFailoverTest` with 200 seeds, each row adding to the previous one. Figures are the slowest answer of a trial in virtual ms.
+
+| Change | Leader receives nothing: median, worst | Site and 2% loss: median, worst | Of these, over 250 ms; with extra elections |
+| --- | --- | --- | --- |
+| None | 271, 284 | 231, 375 | 63; 8 |
+| The leader's report | 168, 184 | 234, 681 | 70; 15 |
+| Step down 150 ms after followers lose the leader, not 50 | not run | 233, 681 | 68; 8 |
+| Copies | not run | 184, 247 | 0; 0 |
+
+The report alone made the lossy case worse. On [separate machines](../docs/scale.md#three-sites), with 1.0.0 under the same faults at the
+same time, the first fault took 239 to 294 ms before and 141 to 177 ms after. The second took 173 to 311 ms before and 151 to 208 ms after.
+
+## A leader that no gateway reaches
+
+It waited 2 s to be sure of the silence, and then 1 s for a follower's reports, but readings expire after 2 s. The silence only has to
+exceed the keep-alive interval, so it is now 0.8 s, and the follower's second of contact may precede it. In three trials the transfer
+started 0.8 s after the cut instead of 2.8 s, and no station turned unknown instead of all.

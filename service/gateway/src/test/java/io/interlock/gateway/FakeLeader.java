@@ -42,7 +42,7 @@ final class FakeLeader implements ConnectionHandler {
     long term;
     long incarnation = 1;
     boolean isCommitting = true;
-int connectionCount;
+    int connectionCount;
     private final Map<String, Boolean> linkStates = new ConcurrentHashMap<>();
     private final Queue<GatewayToReplica> messages = new ConcurrentLinkedQueue<>();
     private final EventLoop loop;
@@ -126,7 +126,8 @@ int connectionCount;
 
     @Override
     public void onOpen(Connection openedConnection) {
-        connection = openedConnection; connectionCount++;
+        connection = openedConnection;
+        connectionCount++;
         sendHeartbeat();
     }
 

@@ -106,16 +106,17 @@ class StationLinkForwardingTest extends AbstractStationLinkTest {
     }
 
     @Test
-void keepsResponsiveConnectionsDuringALongElection() {
- leader.term = 0;
- leader.isCommitting = false;
- runForMs(5_000);
- int connectionCount = follower.connectionCount;
- runForMs(10_000);
- assertThat(follower.connectionCount).isEqualTo(connectionCount);
-}
+    void keepsResponsiveConnectionsDuringALongElection() {
+        leader.term = 0;
+        leader.isCommitting = false;
+        runForMs(5_000);
+        int connectionCount = follower.connectionCount;
+        runForMs(10_000);
+        assertThat(follower.connectionCount).isEqualTo(connectionCount);
+    }
 
-@Test void replacesTooManyUnsentChangesByAGapAndASnapshot() {
+    @Test
+    void replacesTooManyUnsentChangesByAGapAndASnapshot() {
         station.sendUpdates(0, createToggles(5001));
         runForMs(10);
         assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, CLOSED);
