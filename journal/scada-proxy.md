@@ -36,6 +36,11 @@ Each relay run compared 305,000 ASDUs with those of a master that read the stati
 The commit is the lower bound of a select. The gateway reads its sockets every 2 ms, which accounts for 1 ms on average in both figures;
 [gateway-transport.md](gateway-transport.md) has what that saves. The targets of 15 ms and 10 ms were met without changing it.
 
+Two fault checks ran with all 420 stations proxied, on a shared machine. The first, with 30 faults of mixed kinds, passed. The second had
+36 faults of gateways, leaders and quorums. Neither broke a safety promise, in 7,940 cases of `SCADA_COMMANDS` and 12,933 movements.
+The second missed the 5 s of `RECOVERY` after both kills of the whole cluster (23.2 s and 9.6 s), at a load average of up to 146 on 32
+cores. In the shorter one, the replicas needed 5 s after their start to elect a leader. It was not repeated on an idle machine.
+
 ## What went wrong
 
 - A gateway that restarted without a quorum waited for the model before it used its RTU connection, which left the SCADA blind. It

@@ -8,6 +8,7 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.model.Action;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
@@ -72,12 +73,14 @@ final class ProxyDecider {
         if (dispatch != null && dispatch.action() == command.action()) {
             long remainingSeconds = Math.ceilDiv(dispatch.expiresAtLogTimeMs() - context.logTimeMs(), 1_000);
             if (remainingSeconds > 0) {
-                return List.of(context.createChecker()
-                        .createReason(
-                                ReasonCode.DEVICE_RESERVED,
-                                command,
-                                "permit %s has just sent the same command, so for another %d s a SCADA command counts as its retry"
-                                        .formatted(dispatch.permitId(), remainingSeconds)));
+                String message =
+                        "Cannot %s %s: permit %s has just sent the same command, so this one counts as its retry; wait %d s, or use the console."
+                                .formatted(
+                                        command.action() == Action.OPEN ? "open" : "close",
+                                        state.getModel().describePoint(command.device()),
+                                        dispatch.permitId(),
+                                        remainingSeconds);
+                return List.of(Reason.of(ReasonCode.DEVICE_RESERVED, message));
             }
         }
         String cause = findDeliveryObstacle(
