@@ -59,18 +59,20 @@ record ScadaCheck(RunHistory run, Report report) {
         }
     }
 
-    /** A movement between the two decisions shows that {@code first} did not fail. */
+    /** A movement that {@code second} cannot have caused shows that {@code first} did not fail. */
     private static boolean isRepetition(
             TimedDecision first, TimedDecision second, List<FieldHistory.Movement> movements) {
         boolean isClose = first.decision().isClose();
         long windowNs = first.decision().isLoadBreakingOpening() ? OPENING_REPEAT_WINDOW_NS : REPEAT_WINDOW_NS;
+        List<Long> acceptTimesNs = movements.stream()
+                .filter(movement -> movement.isClose() == isClose && movement.endNs() > movement.startNs())
+                .map(FieldHistory.Movement::acceptedNs)
+                .filter(timeNs -> timeNs > first.earliestNs() && timeNs < second.latestNs())
+                .toList();
         return isClose == second.decision().isClose()
                 && second.latestNs() - first.earliestNs() < windowNs
-                && movements.stream()
-                        .anyMatch(movement -> movement.isClose() == isClose
-                                && movement.endNs() > movement.startNs()
-                                && movement.acceptedNs() > first.earliestNs()
-                                && movement.acceptedNs() < second.latestNs());
+                && (acceptTimesNs.size() > 1
+                        || acceptTimesNs.stream().anyMatch(timeNs -> timeNs < second.earliestNs()));
     }
 
     private static boolean isExecute(ScadaCommand command) {
