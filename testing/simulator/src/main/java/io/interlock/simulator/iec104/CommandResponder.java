@@ -35,6 +35,7 @@ final class CommandResponder {
     private final InstantSource wallClock;
     private final Map<List<Integer>, PointAddress> pointsByCommandAddress = new HashMap<>();
     private final SequencedMap<String, Operation> operationsById = new LinkedHashMap<>();
+    private final Map<String, String> operatingDevicesById = new HashMap<>();
     private @Nullable Selection selection;
     private long selectionExpiryMs;
     private long selectCount;
@@ -103,7 +104,16 @@ final class CommandResponder {
         }
     }
 
-    void terminateOperation(String operationId, boolean hasMoved) {
+    boolean isOperating(String device) {
+        return operatingDevicesById.containsValue(device);
+    }
+
+    void endOperation(String operationId, boolean hasMoved) {
+        operatingDevicesById.remove(operationId);
+        terminateOperation(operationId, hasMoved);
+    }
+
+    private void terminateOperation(String operationId, boolean hasMoved) {
         Operation operation = operationsById.remove(operationId);
         if (operation != null) {
             operation.connection().sendReply(operation.request(), Cause.ACTIVATION_TERMINATION, !hasMoved);
@@ -173,6 +183,7 @@ final class CommandResponder {
             operationsById.pollFirstEntry();
         }
         if (behaviors.contains(OutstationBehavior.HIDDEN_TRAVEL)) {
+            operatingDevicesById.put(operationId, point.point());
             station.getLoop().schedule(EARLY_TERMINATION_DELAY_NS, () -> terminateOperation(operationId, false));
         }
         station.operateDevice(

@@ -62,7 +62,8 @@ public final class Iec104StationDriver implements ProtocolDriver {
     public void queueUpdate(int pointIndex, int value) {
         if (hasBehavior(OutstationBehavior.HIDDEN_TRAVEL)
                 && !station.getPoints().get(pointIndex).isSensor()) {
-            if (value == SWITCH_STATE_INTERMEDIATE_VALUE) {
+            if (value == SWITCH_STATE_INTERMEDIATE_VALUE
+                    && commands.isOperating(station.getPoints().get(pointIndex).id())) {
                 hiddenTravelTimers.computeIfAbsent(
                         pointIndex,
                         key -> station.getLoop().schedule(MAX_HIDDEN_TRAVEL_NS, () -> {
@@ -88,7 +89,7 @@ public final class Iec104StationDriver implements ProtocolDriver {
 
     @Override
     public void onOperationEnded(String operationId, boolean hasMoved, String detail) {
-        commands.terminateOperation(operationId, hasMoved);
+        commands.endOperation(operationId, hasMoved);
     }
 
     @Override

@@ -13,7 +13,10 @@ import java.util.TreeMap;
 public enum OutstationBehavior {
     /** Starts the drive on the select, and rejects the execute as busy. */
     OPERATE_ON_SELECT,
-    /** Reports the previous position for up to 15 s of travel, and terminates the command negatively after 200 ms. */
+    /**
+     * Reports the previous position for up to 15 s of commanded travel, and terminates the command negatively after
+     * 200 ms. Other travel is reported, because no master could detect it otherwise.
+     */
     HIDDEN_TRAVEL,
     /** Replies with the previous value for 700 ms after an event. */
     CACHED_REPLIES,

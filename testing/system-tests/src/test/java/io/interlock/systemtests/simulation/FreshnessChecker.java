@@ -7,8 +7,10 @@ import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.simulator.recording.FieldEvent;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -19,16 +21,21 @@ final class FreshnessChecker implements PromiseChecker {
 
     private final Map<String, TreeMap<Long, String>> valuesByPoint = new TreeMap<>();
     private final Predicate<String> isTravelHidden;
+    private final Set<String> commandedDevices = new HashSet<>();
 
-    /** {@code isTravelHidden} selects the devices that indicate their previous position during travel. */
+    /** {@code isTravelHidden} selects the devices that indicate their previous position during commanded travel. */
     FreshnessChecker(Predicate<String> isTravelHidden) {
         this.isTravelHidden = isTravelHidden;
     }
 
     @Override
     public void checkFieldEvent(FieldEvent event, long timeNs) {
-        if (event instanceof FieldEvent.DeviceChanged change) {
-            if (change.position() != ControlMessages.Indication.INTERMEDIATE || !isTravelHidden.test(change.device())) {
+        if (event instanceof FieldEvent.CommandStarted command && isTravelHidden.test(command.device())) {
+            commandedDevices.add(command.device());
+        } else if (event instanceof FieldEvent.DeviceChanged change) {
+            if (change.position() != ControlMessages.Indication.INTERMEDIATE
+                    || !commandedDevices.contains(change.device())) {
+                commandedDevices.remove(change.device());
                 recordValue(change.device(), change.position().name(), timeNs);
             }
         } else if (event instanceof FieldEvent.SensorChanged change) {
