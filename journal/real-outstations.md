@@ -1,0 +1,76 @@
+# Real IEC 104 outstations
+
+**Problem.** Against an outstation that imitates publicly reported RTU behavior, version 1.0.0 earthed a live conductor in three
+ways, could not command several kinds of RTU, and was never fresh on a slow line. All figures below come from a shared
+machine of 32 cores at a load average of 35 to 75, unless they say otherwise.
+
+## When a command has failed
+
+| Option | Verdict |
+| --- | --- |
+| Believe a rejected execute or a negative termination | the select may have operated, and the travel may be hidden |
+| Leave every such permit IN_DOUBT | safe, but two people must release each ordinary rejection |
+| A new status that the leader times | needs a format change, and log time cannot prove that a drive has stopped |
+| The gateway withholds "not executed" for the operating time | chosen; it also protects a cluster of old replicas |
+
+The time starts when the first later poll completes, which proves that the station has every frame. A wrong guess: that the
+original position after that time proves a failure. The simulation found, in 9 of 252 seeds, a breaker that closed on the select
+and was opened before the next poll. An event with the target position now makes the result IN_DOUBT.
+
+An unanswered frame holds the queue for half of the next command's remaining time. A fixed timeout would have to exceed a reply at
+9.6 kbit/s (0.7 s), and three of them would make an opening expire.
+
+## A reply that contradicts an event
+
+The first version remembered the event in each gateway. Against lib60870 with one active connection and a frozen cache, killing
+the active gateway made the other believe the cache, because it never had the event. The leader now passes unconfirmed events on.
+They are not logged, so they are lost if a gateway dies before its next poll, or if both gateways and the leader restart together.
+
+## Which gateway to follow
+
+A lag of 700 ms between the streams is normal for an RTU that answers both gateways together every 0.8 s, and made it stale 13% of
+the time. Changing only when the stream is stale would interrupt a station whose gateway is paused. So a gateway that is silent
+for 0.9 s counts as lost, and a stream over 1 s behind is replaced 150 ms before it expires. That RTU is now fresh in all 1,969
+samples of a minute with 27 commands; the greatest age is 1.61 s.
+
+Deferring polls during an unanswered select first triggered the old rule: the leader changed gateway, and two commands stayed
+IN_DOUBT. The deferral now ends 1.5 s after the last poll.
+
+## 9.6 kbit/s
+
+`up --iec104-behavior SLOW_LINK`: 90 positions and 20 voltages in one group, polled every 0.9 s, for one minute.
+
+| Line | Commands completed | Greatest age (s) | Stale samples |
+| --- | --- | --- | --- |
+| 22 bytes of TLS in each frame | none sent | 1.73 | 0 of 2,390 |
+| the same | 18 of 18 | 2.11 | 39 of 2,390 |
+| no TLS, and a nearly stale poll counts before its ACTTERM | none sent | 1.62 | 0 of 1,969 |
+| the same | 21 of 21 | 1.88 | 0 of 1,969 |
+
+Not waiting for ACTTERM saves one frame, 47 ms by calculation; it was not measured alone. A command adds six frames between
+two polls, and with TLS they do not fit.
+
+## Reads
+
+Replies to reads have no request id either. Distrusting only the first reply after a timeout failed for a station that answers
+9.6 s late: the reply to the repeated read counted for a new one. Such a reply now ends the connection.
+
+## Storm
+
+`interlock bench --https --iec104-stations all --warm-up 12 --duration 20`, alternately, on 32 idle AMD EPYC cores. The later
+version includes all other changes of that time. No run had an accident, or an answer over 250 ms.
+
+| Version | Request p99 (ms) | Dispatch p99 (ms) | Cores of one gateway |
+| --- | --- | --- | --- |
+| 1.0.0 | 6.5, 6.3, 5.3 | 7.2, 6.9, 5.3 | 0.36, 0.35, 0.33 |
+| with this driver | 8.9, 6.0, 7.3 | 9.5, 7.1, 7.8 | 0.42, 0.37, 0.43 |
+
+## Checks
+
+An outstation on lib60870 2.4.1 (not in this repository) ran 13 stations of 110 points without TLS: operation on select, negative
+termination in hidden travel, a frozen cache, ignored selects, busy polls, no ACTTERM, reads, type 21, a group, untagged direct
+pulses, clock synchronization, and one active connection. An earthing preview was refused throughout every close. Each of five
+wrongly configured stations named the missing setting.
+
+The first fault check with mixed behaviors had five `SECTION_CHANGE` violations, all at stations that hid the travel of a chattering
+contact and so reported nothing. No master can detect that, so the simulator now hides only commanded travel.
