@@ -95,7 +95,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
             names = "--iec104-behavior",
             split = ",",
             description = "The real RTU behaviors that those stations imitate, as for up.")
-    List<String> iec104Behaviors = List.of();
+    List<String> iec104Behaviors = List.of("mixed");
 
     @Option(names = "--update-rate", description = "Station updates per second.")
     int updateRate = 150_000;

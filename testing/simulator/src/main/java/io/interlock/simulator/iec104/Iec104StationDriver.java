@@ -49,8 +49,8 @@ public final class Iec104StationDriver implements ProtocolDriver {
         this.behaviors = behaviors;
         image = new ProcessImage(station, addresses, behaviors);
         commands = new CommandResponder(station, addresses, behaviors, wallClock);
-        inboundLine = new SerialLine(station.getLoop());
-        outboundLine = new SerialLine(station.getLoop());
+        inboundLine = new SerialLine(station.getLoop(), station.getPoints().size());
+        outboundLine = new SerialLine(station.getLoop(), station.getPoints().size());
         listener = network.listen(
                 station.getLoop(),
                 listenAddress,

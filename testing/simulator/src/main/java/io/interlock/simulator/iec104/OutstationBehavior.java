@@ -47,7 +47,7 @@ public enum OutstationBehavior {
     READ_ONLY_VOLTAGES,
     /** Discards time-tagged commands until its clock has been set. */
     UNSET_CLOCK,
-    /** Has a line of 9.6 kbit/s, sends only changes, and has 1,300 unlisted points outside interrogation group 1. */
+    /** Has a line of 9.6 kbit/s per 110 points, sends only changes, and has 1,300 unlisted points outside group 1. */
     SLOW_LINK;
 
     /** Returns the station settings with which a gateway can operate an outstation that has {@code behaviors}. */
