@@ -74,3 +74,7 @@ wrongly configured stations named the missing setting.
 
 The first fault check with mixed behaviors had five `SECTION_CHANGE` violations, all at stations that hid the travel of a chattering
 contact and so reported nothing. No master can detect that, so the simulator now hides only commanded travel.
+
+Two more runs missed the recovery limit of 5 s, with up to 15 s. Their slow stations were outside the documented limits: one had 165
+points at 9.6 kbit/s, and each had 1,300 unlisted points, which the SCADA interrogates for 7 s whenever it reconnects. The mix now
+scales the line with the station, and omits the unlisted points. The deterministic simulation passed 378 seeds with 46,734 executed commands.

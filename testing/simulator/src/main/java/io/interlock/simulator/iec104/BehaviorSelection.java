@@ -36,7 +36,10 @@ public record BehaviorSelection(List<String> items) {
     /** Returns at most one behavior of commands and one other. Successive indices cover every such pair. */
     public static Set<OutstationBehavior> mixBehaviors(int index) {
         Set<OutstationBehavior> behaviors = EnumSet.noneOf(OutstationBehavior.class);
-        for (Set<OutstationBehavior> group : List.of(COMMAND_BEHAVIORS, EnumSet.complementOf(COMMAND_BEHAVIORS))) {
+        Set<OutstationBehavior> otherBehaviors = EnumSet.complementOf(COMMAND_BEHAVIORS);
+        // These points matter only on a slow link, where each general interrogation of a SCADA then takes 7 s.
+        otherBehaviors.remove(OutstationBehavior.UNLISTED_POINTS);
+        for (Set<OutstationBehavior> group : List.of(COMMAND_BEHAVIORS, otherBehaviors)) {
             group.stream().skip(index % (group.size() + 1)).findFirst().ifPresent(behaviors::add);
         }
         return behaviors;

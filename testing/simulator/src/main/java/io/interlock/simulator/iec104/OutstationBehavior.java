@@ -47,8 +47,10 @@ public enum OutstationBehavior {
     READ_ONLY_VOLTAGES,
     /** Discards time-tagged commands until its clock has been set. */
     UNSET_CLOCK,
-    /** Has a line of 9.6 kbit/s per 110 points, sends only changes, and has 1,300 unlisted points outside group 1. */
-    SLOW_LINK;
+    /** Has a line of 9.6 kbit/s per 110 points, and sends only changes. */
+    SLOW_LINK,
+    /** Has 1,300 points outside the point list and interrogation group 1. */
+    UNLISTED_POINTS;
 
     /** Returns the station settings with which a gateway can operate an outstation that has {@code behaviors}. */
     public static Map<String, Object> getGatewaySettings(Set<OutstationBehavior> behaviors) {

@@ -79,7 +79,7 @@ final class ProcessImage {
         boolean omitsSensors = behaviors.contains(OutstationBehavior.READ_ONLY_VOLTAGES);
         AsduPacker reply = packPoints(
                 commonAddress, point -> !(omitsSensors && point.type().isSensor()), valueLookup);
-        if (behaviors.contains(OutstationBehavior.SLOW_LINK) && qualifier == Asdu.GENERAL_INTERROGATION) {
+        if (behaviors.contains(OutstationBehavior.UNLISTED_POINTS) && qualifier == Asdu.GENERAL_INTERROGATION) {
             for (int index = 0; index < UNLISTED_SIGNAL_COUNT + UNLISTED_MEASUREMENT_COUNT; index++) {
                 reply.addObject(
                         index < UNLISTED_SIGNAL_COUNT ? AsduType.M_SP_NA_1 : AsduType.M_ME_NC_1,

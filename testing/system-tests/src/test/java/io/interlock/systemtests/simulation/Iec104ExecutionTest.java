@@ -34,7 +34,7 @@ class Iec104ExecutionTest {
     @ParameterizedTest
     @EnumSource
     void staysFreshAndNeverEarthsDuringAClose(OutstationBehavior behavior) {
-        startCluster(behavior, OutstationBehavior.HIDDEN_TRAVEL);
+        startCluster(behavior, OutstationBehavior.HIDDEN_TRAVEL, OutstationBehavior.UNLISTED_POINTS);
         String activeGateway = getLink().activeGateway();
         Permit permit = dispatchClose("A.Q9").permit();
         for (int step = 0; step < 100; step++) {
