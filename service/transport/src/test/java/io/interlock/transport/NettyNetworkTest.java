@@ -77,17 +77,19 @@ class NettyNetworkTest {
     }
 
     @Test
-void negotiatesTls12OnlyIfAllowed() throws Exception {
-listener.cancel();
-listener = ((NettyNetwork) createNetwork(GATEWAY)).selectProtocols("TLSv1.2").listen(loop, address, FRAMING, () -> server);
-createNetwork(STATION).connect(loop, address, GATEWAY, FRAMING, client);
-assertThat(client.takeEvent()).startsWith("close TLS handshake failed");
-createNetwork(STATION).allowTls12().connect(loop, address, GATEWAY, FRAMING, client);
-assertThat(client.takeEvent()).isEqualTo("open " + GATEWAY);
-}
+    void negotiatesTls12OnlyIfAllowed() throws Exception {
+        listener.cancel();
+        listener = ((NettyNetwork) createNetwork(GATEWAY))
+                .selectProtocols("TLSv1.2")
+                .listen(loop, address, FRAMING, () -> server);
+        createNetwork(STATION).connect(loop, address, GATEWAY, FRAMING, client);
+        assertThat(client.takeEvent()).startsWith("close TLS handshake failed");
+        createNetwork(STATION).allowTls12().connect(loop, address, GATEWAY, FRAMING, client);
+        assertThat(client.takeEvent()).isEqualTo("open " + GATEWAY);
+    }
 
-@Test
-void rejectsServerWithAnotherIdentity() throws Exception {
+    @Test
+    void rejectsServerWithAnotherIdentity() throws Exception {
         createNetwork(STATION).connect(loop, address, new Identity(Identity.Role.GATEWAY, "g2"), FRAMING, client);
         assertThat(client.takeEvent()).isEqualTo("close the peer is gateway g1, expected gateway g2");
     }
