@@ -39,7 +39,8 @@ The commit is the lower bound of a select. The gateway reads its sockets every 2
 Two fault checks ran with all 420 stations proxied, on a shared machine. The first, with 30 faults of mixed kinds, passed. The second had
 36 faults of gateways, leaders and quorums. Neither broke a safety promise, in 7,940 cases of `SCADA_COMMANDS` and 12,933 movements.
 The second missed the 5 s of `RECOVERY` after both kills of the whole cluster (23.2 s and 9.6 s), at a load average of up to 146 on 32
-cores. In the shorter one, the replicas needed 5 s after their start to elect a leader. It was not repeated on an idle machine.
+cores. In the shorter one, the replicas needed 5 s after their start to elect a leader. Three further kills each, at a load average of about 40, took
+8.3 to 9.1 s with proxies and 7.5 to 11.8 s without, so the proxy is not the main cause. None ran on an idle machine.
 
 ## What went wrong
 
