@@ -27,6 +27,15 @@ Loads missed, of 875, 926, 822 and 1,196 on seeds 1 to 4 at 420 stations. Each r
 The first row was a wrong guess: the study kept such a sensor dead, the field made it live, and the rules then saw a second island.
 Nearly all difficulty came from the 0.6% of single unknown contacts, and none from the silent stations.
 
+Over seeds 1 to 20, two plans missed 50 of 20,225 loads. Seeds 6, 13 and 18 stayed at 98.0 to 98.7%, each through one station. In
+seed 13 the rules refuse the only route; in seed 6 a circuit would have to change busbar before anything is energized.
+
+## Outstanding permits
+
+In the restoration benchmark, with about 220 permits on an overloaded machine, a plan took 13 s. Conflicts with permits that end
+within a minute also cost it routes. The study now drops the permits and counts their devices as unknown. In process with 220
+permits on a shared machine, the second plan went from 1,553 to 458 ms, and from 622 to 683 restored loads.
+
 ## Dependencies between orders
 
 A step first waited only for earlier steps on the nodes that it energizes. Random interleavings found three more kinds, each as

@@ -55,6 +55,10 @@ public final class Restrictions {
         return !graph.isUnknown(device) && !tagsByDevice.containsKey(device);
     }
 
+    public boolean hasOutstandingPermit(int device) {
+        return !state.getTopology().getOutstanding(device).isEmpty();
+    }
+
     public List<Tag> getTags() {
         return state.getTags();
     }

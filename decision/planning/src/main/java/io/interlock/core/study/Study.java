@@ -18,6 +18,7 @@ import java.util.List;
  */
 public final class Study {
 
+    private final TopologyState topology;
     private final SafetyChecker checker;
     private final NodeGraph graph;
     private final UndoLog undoLog;
@@ -25,7 +26,7 @@ public final class Study {
     private final BitSet movedDevices = new BitSet();
 
     public Study(InterlockState state) {
-        TopologyState topology = state.getTopology().copy();
+        topology = state.getTopology().copy();
         checker = state.createChecker(topology);
         graph = new NodeGraph(topology);
         undoLog = new UndoLog(topology);
@@ -63,6 +64,16 @@ public final class Study {
         }
         undoLog.setReading(command.device(), command.isClose() ? Reading.CLOSED : Reading.OPEN);
         return voltages.followSwitch(command.device());
+    }
+
+    /** Removes the outstanding permits, and makes the position of their devices unknown instead. This cannot be rolled back. */
+    public void replacePermitsByUnknownPositions() {
+        for (int device : topology.listOutstandingDevices()) {
+            topology.getOutstanding(device).forEach(permit -> topology.removeOutstanding(device, permit.permitId()));
+            if (!graph.isUnknown(device)) {
+                topology.setReading(device, Reading.UNCONFIRMED);
+            }
+        }
     }
 
     /** Makes the sensors at {@code node} unknown, because the last command may or may not have energized it. */

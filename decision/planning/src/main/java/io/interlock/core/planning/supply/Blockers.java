@@ -169,9 +169,9 @@ public final class Blockers {
         if (restrictions.isSilent(station)) {
             return describeSilence(station);
         }
-        return graph.isUnknown(device)
-                ? describeSwitch(Cause.UNKNOWN_READING, device, "has an unknown position")
-                : describeSwitch(Cause.PERMIT, device, "has an outstanding permit");
+        return restrictions.hasOutstandingPermit(device)
+                ? describeSwitch(Cause.PERMIT, device, "has an outstanding permit")
+                : describeSwitch(Cause.UNKNOWN_READING, device, "has an unknown position");
     }
 
     private Blocker describeSilence(int station) {

@@ -49,6 +49,8 @@ public final class SupplyPlanner {
         graph = plan.getGraph();
         model = plan.getModel();
         study = plan.getStudy();
+        // The orders outlast the present permits, so a conflict with one is no obstacle; only its effect is uncertain.
+        study.replacePermitsByUnknownPositions();
         blockers = new Blockers(plan);
         blockers.blockTrippedEquipment();
         energizer = new Energizer(plan, blockers);

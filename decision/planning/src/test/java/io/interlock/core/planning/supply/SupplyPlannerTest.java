@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.planning.testing.OrderRunner;
@@ -24,6 +25,7 @@ import io.interlock.core.schedule.SupplyPlan.Purpose;
 import io.interlock.core.schedule.SupplyPlan.UnsuppliedLoads;
 import io.interlock.core.schedule.SupplyRequest;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -100,6 +102,17 @@ class SupplyPlannerTest {
         assertThat(plan.unsupplied()).extracting(UnsuppliedLoads::element).containsExactly(hold.id());
         assertThat(plan.unsupplied().getFirst().message()).contains("carol", "crew on site", "line BS");
         assertThat(listIds(plan.undone(), PlanNote.Kind.ISLANDS_REMAIN)).containsExactly("a");
+    }
+
+    @Test
+    void reliesOnNoDeviceWithAnOutstandingPermit() {
+        tripAndRelease("B0", "B1", "B2", "C0");
+        Stream.of("B0", "B2").forEach(device -> grid.getInterlock().requestPermit("bob", device, Action.CLOSE));
+        SupplyPlan plan = planGrid();
+        assertThat(listDevices(plan)).doesNotContain("B0", "B2");
+        assertThat(plan.unsupplied())
+                .extracting(UnsuppliedLoads::cause, UnsuppliedLoads::element)
+                .contains(tuple(Cause.PERMIT, "B2"));
     }
 
     @Test
