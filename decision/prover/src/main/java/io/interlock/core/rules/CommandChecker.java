@@ -1,19 +1,20 @@
 package io.interlock.core.rules;
 
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.prover.ProofSearch;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Frame;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.rules.condition.WitnessSearch;
 import io.interlock.core.topology.Certainty;
 import io.interlock.core.topology.Features;
-import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.Preview;
 import io.interlock.core.topology.SectionSet;
@@ -78,6 +79,22 @@ public final class CommandChecker {
                 new ConflictTable(whatIf, modes, texts, movement, stepBudget, totalSteps).checkPermits();
         if (conflicts.refusal() != null) {
             reasons.add(conflicts.refusal());
+        }
+        if (reasons.isEmpty() && !isAuthorized(command)) {
+            String finding = MessageTemplate.SEARCH_INCOMPLETE.formatText(Map.of());
+            ReasonCode code = ReasonCode.PERMIT_CONFLICT;
+            reasons.add(new Reason(
+                    code,
+                    RuleMode.LOCKED,
+                    Certainty.POSSIBLE,
+                    texts.formatRefusal(movement, code, "", finding),
+                    List.of(),
+                    List.of(),
+                    null,
+                    List.of(),
+                    false,
+                    true,
+                    null));
         }
         SectionSet affected = hasLockedReason(reasons)
                 ? SectionSet.EMPTY
@@ -211,5 +228,15 @@ public final class CommandChecker {
             }
         }
         return Condition.anyOf(paths.toArray(Condition[]::new));
+    }
+
+    /** The second check: the kernel must accept a proof of every command that the searches permit. */
+    private boolean isAuthorized(Command command) {
+        ProofSearch search = new ProofSearch(state.getWorkspace(), TOTAL_STEP_BUDGET);
+        search.startSecondRound();
+        return state.getKernel()
+                        .judgeCommand(command, null, Map.of(), modes, search)
+                        .authorization()
+                != null;
     }
 }

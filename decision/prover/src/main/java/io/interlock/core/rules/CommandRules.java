@@ -1,5 +1,6 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
@@ -8,7 +9,6 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.rules.condition.WitnessSearch;
-import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.View;
 import io.interlock.core.topology.search.NodeSearch;

@@ -3,13 +3,13 @@ package io.interlock.core.rules;
 import static io.interlock.core.rules.condition.Condition.allOf;
 import static io.interlock.core.rules.condition.Condition.not;
 
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.rules.condition.Witness;
 import io.interlock.core.rules.condition.WitnessSearch;
-import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.TopologyState;

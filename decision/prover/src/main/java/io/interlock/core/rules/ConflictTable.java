@@ -1,15 +1,15 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.network.RetainedReadings.RetainedReading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.rules.ConflictFinder.PermitConflict;
 import io.interlock.core.rules.Verdict.Preemption;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.rules.condition.WitnessSearch;
-import io.interlock.core.topology.OutstandingCommand;
-import io.interlock.core.topology.OutstandingCommand.Phase;
-import io.interlock.core.topology.RetainedReadings.RetainedReading;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.search.WhatIf;
 import java.util.ArrayList;

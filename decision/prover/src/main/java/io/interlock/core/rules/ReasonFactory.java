@@ -1,5 +1,6 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.GridModel;
@@ -14,7 +15,6 @@ import io.interlock.core.rules.condition.Witness;
 import io.interlock.core.rules.condition.WitnessSearch;
 import io.interlock.core.topology.Certainty;
 import io.interlock.core.topology.Features;
-import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.TopologyState;

@@ -1,13 +1,13 @@
 package io.interlock.core.rules;
 
+import io.interlock.core.kernel.network.Hold;
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.Reason.Conflict;
 import io.interlock.core.rules.Reason.UnknownDevice;
 import io.interlock.core.rules.condition.Movement;
-import io.interlock.core.topology.Hold;
-import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.TopologyState;
 import java.util.Map;
 

@@ -1,10 +1,16 @@
 package io.interlock.core.topology;
 
+import io.interlock.core.kernel.Kernel;
+import io.interlock.core.kernel.network.Hold;
+import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.network.RetainedReadings;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
+import io.interlock.core.prover.Workspace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -36,7 +42,9 @@ public final class TopologyState {
     private final Int2ObjectOpenHashMap<List<String>> portableEarthsByNode;
 
     private final Int2ObjectOpenHashMap<List<Hold>> holdsBySection;
-    private final RetainedReadings retainedReadings;
+    private final Mirror mirror;
+    private final Kernel kernel;
+    private @Nullable Workspace workspace;
 
     private final byte[] pointStates;
     private final BitSet travelingDevices;
@@ -65,7 +73,8 @@ public final class TopologyState {
         outstandingByDevice = new Int2ObjectOpenHashMap<>();
         portableEarthsByNode = new Int2ObjectOpenHashMap<>();
         holdsBySection = new Int2ObjectOpenHashMap<>();
-        retainedReadings = new RetainedReadings();
+        mirror = new Mirror(model);
+        kernel = new Kernel(mirror);
         pointStates = new byte[readings.length];
         Arrays.fill(pointStates, (byte) PointState.UNCERTAIN.ordinal());
         nodeFeatures = Features.computeStaticFeatures(model);
@@ -92,7 +101,8 @@ public final class TopologyState {
         outstandingByDevice = original.outstandingByDevice.clone();
         portableEarthsByNode = original.portableEarthsByNode.clone();
         holdsBySection = original.holdsBySection.clone();
-        retainedReadings = new RetainedReadings(original.retainedReadings);
+        mirror = new Mirror(original.mirror);
+        kernel = original.kernel.copyFor(mirror);
         pointStates = original.pointStates.clone();
         travelingDevices = (BitSet) original.travelingDevices.clone();
         reportedEarthCount = original.reportedEarthCount;
@@ -118,6 +128,7 @@ public final class TopologyState {
     }
 
     public void setReading(int point, Reading reading) {
+        mirror.setReading(point, reading);
         Reading previous = getReading(point);
         readings[point] = (byte) reading.ordinal();
         if (reading.isInTravel() != previous.isInTravel()) {
@@ -131,7 +142,7 @@ public final class TopologyState {
 
     /** Returns the table that the owner of this state updates with each {@link #setReading} from the field. */
     public RetainedReadings getRetainedReadings() {
-        return retainedReadings;
+        return mirror.getRetainedReadings();
     }
 
     public boolean isUnknownDisconnector(int point) {
@@ -174,6 +185,7 @@ public final class TopologyState {
 
     /** Adds {@code outstanding}, or replaces the entry with its permit id. */
     public void putOutstanding(OutstandingCommand outstanding) {
+        mirror.putOutstanding(outstanding);
         int device = outstanding.command().device();
         List<OutstandingCommand> commands = copyOtherCommands(device, outstanding.permitId());
         commands.add(outstanding);
@@ -183,6 +195,7 @@ public final class TopologyState {
     }
 
     public void removeOutstanding(int device, String permitId) {
+        mirror.removeOutstanding(device, permitId);
         storeList(outstandingByDevice, device, copyOtherCommands(device, permitId));
         updatePointState(device);
     }
@@ -194,6 +207,7 @@ public final class TopologyState {
 
     /** Adds an earth at {@code node} that every rule treats as an earthing switch that reads CLOSED. */
     public void addPortableEarth(int node, String earthId) {
+        mirror.addPortableEarth(node, earthId);
         List<String> earthIds = new ArrayList<>(getPortableEarths(node));
         earthIds.add(earthId);
         storeList(
@@ -204,6 +218,7 @@ public final class TopologyState {
     }
 
     public void removePortableEarth(int node, String earthId) {
+        mirror.removePortableEarth(node, earthId);
         List<String> earthIds = new ArrayList<>(getPortableEarths(node));
         earthIds.remove(earthId);
         storeList(portableEarthsByNode, node, earthIds);
@@ -219,6 +234,7 @@ public final class TopologyState {
     }
 
     public void setHolds(int section, List<Hold> holds) {
+        mirror.setHolds(section, holds);
         storeList(holdsBySection, section, holds);
     }
 
@@ -234,6 +250,7 @@ public final class TopologyState {
 
     /** Rules and colors ignore a sensor that is out of service, whatever it reads. */
     public void setOutOfService(int sensor, boolean outOfService) {
+        mirror.setOutOfService(sensor, outOfService);
         outOfServiceSensors.set(sensor, outOfService);
         updatePointState(sensor);
     }
@@ -388,6 +405,26 @@ public final class TopologyState {
             map.remove(key);
         } else {
             map.put(key, List.copyOf(values));
+        }
+    }
+
+    public Kernel getKernel() {
+        return kernel;
+    }
+
+    public Workspace getWorkspace() {
+        workspace = workspace == null ? new Workspace(model, searchGuide) : workspace;
+        return workspace;
+    }
+
+    /** The kernel's copy of this state. */
+    private static final class Mirror extends NetworkState {
+        Mirror(GridModel model) {
+            super(model);
+        }
+
+        Mirror(Mirror original) {
+            super(original);
         }
     }
 }

@@ -23,12 +23,12 @@ import static io.interlock.oracle.TestCommand.closeDevice;
 import static io.interlock.oracle.TestCommand.openDevice;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.rules.oracle.Scenario;
-import io.interlock.core.topology.OutstandingCommand.Phase;
 import io.interlock.oracle.TestCommand;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
@@ -17,7 +18,6 @@ import io.interlock.core.rules.Reason.PathElement;
 import io.interlock.core.rules.Reason.UnknownDevice;
 import io.interlock.core.rules.oracle.Scenario;
 import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.OutstandingCommand.Phase;
 import io.interlock.oracle.TestCommand;
 import java.util.List;
 import java.util.Map;

@@ -3,6 +3,7 @@ package io.interlock.core.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
@@ -10,7 +11,6 @@ import io.interlock.core.rules.condition.Condition;
 import io.interlock.core.rules.condition.Movement;
 import io.interlock.core.rules.condition.WitnessSearch;
 import io.interlock.core.rules.oracle.RandomScenario;
-import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.core.topology.search.WhatIf;

@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.oracle.Scenario;
-import io.interlock.core.topology.OutstandingCommand;
-import io.interlock.core.topology.OutstandingCommand.Phase;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
 import java.util.List;

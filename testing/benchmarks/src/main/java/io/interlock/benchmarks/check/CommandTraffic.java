@@ -1,6 +1,7 @@
 package io.interlock.benchmarks.check;
 
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
@@ -9,7 +10,6 @@ import io.interlock.core.rules.CommandChecker;
 import io.interlock.core.rules.ReadingAges;
 import io.interlock.core.rules.Verdict;
 import io.interlock.core.topology.Features;
-import io.interlock.core.topology.OutstandingCommand;
 import io.interlock.core.topology.Overlay;
 import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.TopologyState;

@@ -1,31 +1,35 @@
 package io.interlock.core.kernel.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.format.SinceLevel;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Why a command or dispatch is refused: one of the configurable rules, or a refusal that is always locked. */
 public enum ReasonCode {
-    ENERGIZE_EARTHED(RuleMode.LOCKED),
-    EARTH_ENERGIZED(RuleMode.LOCKED),
-    EARTH_NOT_ISOLATED(RuleMode.LOCKED),
-    EARTH_BOUNDARY_LOAD(RuleMode.OVERRIDABLE),
-    VOLTAGE_PRESENT(RuleMode.LOCKED),
-    UNSYNCHRONIZED_PARALLEL(RuleMode.LOCKED),
-    DISCONNECTOR_UNDER_LOAD(RuleMode.LOCKED),
-    DISCONNECTOR_IN_TRAVEL(RuleMode.LOCKED),
-    DISCONNECTOR_CHARGING(RuleMode.OVERRIDABLE),
-    LOAD_INTERRUPTION(RuleMode.OVERRIDABLE),
-    NETWORK_SPLIT(RuleMode.OVERRIDABLE),
+    ENERGIZE_EARTHED(RuleMode.LOCKED, new EnergizeEarthedRule()),
+    EARTH_ENERGIZED(RuleMode.LOCKED, new EarthEnergizedRule()),
+    EARTH_NOT_ISOLATED(RuleMode.LOCKED, new EarthNotIsolatedRule()),
+    EARTH_BOUNDARY_LOAD(RuleMode.OVERRIDABLE, new EarthBoundaryLoadRule()),
+    VOLTAGE_PRESENT(RuleMode.LOCKED, new VoltagePresentRule()),
+    UNSYNCHRONIZED_PARALLEL(RuleMode.LOCKED, new UnsynchronizedParallelRule()),
+    DISCONNECTOR_UNDER_LOAD(RuleMode.LOCKED, new DisconnectorUnderLoadRule()),
+    DISCONNECTOR_IN_TRAVEL(RuleMode.LOCKED, new DisconnectorInTravelRule()),
+    DISCONNECTOR_CHARGING(RuleMode.OVERRIDABLE, new DisconnectorChargingRule()),
+    LOAD_INTERRUPTION(RuleMode.OVERRIDABLE, new LoadInterruptionRule()),
+    NETWORK_SPLIT(RuleMode.OVERRIDABLE, new NetworkSplitRule()),
     @SinceLevel(value = 2, fallback = "DISCONNECTOR_IN_TRAVEL")
-    BYPASS_REMOVAL(RuleMode.OVERRIDABLE),
-    EARTH_SPREAD(RuleMode.DO_NOT_CHECK),
-    UNDEFINED_AREA(RuleMode.DO_NOT_CHECK),
+    BYPASS_REMOVAL(RuleMode.OVERRIDABLE, new BypassRemovalRule()),
+    EARTH_SPREAD(RuleMode.DO_NOT_CHECK, new EarthSpreadRule()),
+    UNDEFINED_AREA(RuleMode.DO_NOT_CHECK, new UndefinedAreaRule()),
     POSITION_UNKNOWN,
     ALREADY_IN_POSITION,
     DEVICE_RESERVED,
     PERMIT_CONFLICT,
-    TAGGED,
+    /** A do-not-operate tag, or a hold. */
+    TAGGED(RuleMode.LOCKED, new HoldRule()),
     PERMIT_EXPIRED,
     PERMIT_USED,
     PERMIT_CANCELLED,
@@ -43,21 +47,32 @@ public enum ReasonCode {
     public static final List<ReasonCode> RULES =
             Arrays.stream(values()).filter(ReasonCode::isRule).toList();
 
-    private final boolean rule;
+    /** The codes that have a formula, all of which the kernel checks. */
+    public static final List<ReasonCode> CHECKED_CODES =
+            Arrays.stream(values()).filter(code -> code.rule != null).toList();
+
+    @SuppressWarnings("ImmutableEnumChecker") // Each rule is a record without components.
+    private final @Nullable Rule rule;
+
     private final RuleMode defaultMode;
 
-    ReasonCode(RuleMode defaultMode) {
-        this.rule = true;
+    ReasonCode(RuleMode defaultMode, @Nullable Rule rule) {
+        this.rule = rule;
         this.defaultMode = defaultMode;
     }
 
     ReasonCode() {
-        this.rule = false;
-        this.defaultMode = RuleMode.LOCKED;
+        this(RuleMode.LOCKED, null);
     }
 
+    /** Returns whether this code has a configurable mode. */
     public boolean isRule() {
-        return rule;
+        return rule != null && this != TAGGED;
+    }
+
+    /** Returns the rule of one of the {@link #CHECKED_CODES}. */
+    public Rule getRule() {
+        return requireNonNull(rule);
     }
 
     /** Returns true for the rules that protect supply, not people or equipment. */

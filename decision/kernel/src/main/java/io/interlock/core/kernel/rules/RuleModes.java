@@ -1,7 +1,9 @@
 package io.interlock.core.kernel.rules;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
@@ -49,6 +51,13 @@ public record RuleModes(
                 ? mode
                 : devices.getOrDefault(model.getPoints().getId(device), Map.of())
                         .getOrDefault(rule, mode);
+    }
+
+    /** A portable earth has the modes of its station. */
+    public RuleMode getMode(ReasonCode rule, GridModel model, Movement movement) {
+        return movement.device() == IdIndex.ABSENT
+                ? getStationMode(rule, model, model.getNodeStation(movement.node1()))
+                : getMode(rule, model, movement.device());
     }
 
     public RuleMode getStationMode(ReasonCode rule, GridModel model, int station) {

@@ -1,12 +1,12 @@
 package io.interlock.core.rules.oracle;
 
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.topology.OutstandingCommand.Phase;
 import io.interlock.oracle.TestCommand;
 import java.util.List;
 import java.util.SplittableRandom;

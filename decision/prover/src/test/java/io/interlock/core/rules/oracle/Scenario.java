@@ -1,6 +1,9 @@
 package io.interlock.core.rules.oracle;
 
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Hold;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
@@ -12,9 +15,6 @@ import io.interlock.core.model.Position;
 import io.interlock.core.rules.CommandChecker;
 import io.interlock.core.rules.ReadingAges;
 import io.interlock.core.rules.Verdict;
-import io.interlock.core.topology.Hold;
-import io.interlock.core.topology.OutstandingCommand;
-import io.interlock.core.topology.OutstandingCommand.Phase;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.oracle.Oracle;
 import io.interlock.oracle.OracleCode;

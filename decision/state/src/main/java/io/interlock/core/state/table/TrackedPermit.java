@@ -6,12 +6,12 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.log.PermitRecord.Delivery;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.topology.OutstandingCommand;
-import io.interlock.core.topology.OutstandingCommand.Phase;
 
 /**
  * An outstanding permit with its progress in the field.

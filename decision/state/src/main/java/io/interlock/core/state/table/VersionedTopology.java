@@ -1,10 +1,10 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.network.RetainedReadings.RetainedReading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.topology.OutstandingCommand;
-import io.interlock.core.topology.RetainedReadings.RetainedReading;
 import io.interlock.core.topology.TopologyState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;

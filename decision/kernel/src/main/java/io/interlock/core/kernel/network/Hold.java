@@ -1,4 +1,4 @@
-package io.interlock.core.topology;
+package io.interlock.core.kernel.network;
 
 import java.util.List;
 

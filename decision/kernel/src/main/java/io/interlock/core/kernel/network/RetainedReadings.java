@@ -1,6 +1,5 @@
-package io.interlock.core.topology;
+package io.interlock.core.kernel.network;
 
-import io.interlock.core.kernel.network.Reading;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntBidirectionalIterator;
 import java.util.ArrayList;

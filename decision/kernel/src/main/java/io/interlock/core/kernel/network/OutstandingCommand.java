@@ -1,6 +1,4 @@
-package io.interlock.core.topology;
-
-import io.interlock.core.kernel.network.Command;
+package io.interlock.core.kernel.network;
 
 /**
  * The command of an outstanding permit. Its device may have moved or not.

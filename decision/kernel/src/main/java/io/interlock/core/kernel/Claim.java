@@ -1,0 +1,34 @@
+package io.interlock.core.kernel;
+
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.rules.ReasonCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement that the kernel needs a proof of: no world of {@code facts} satisfies {@code formula}.
+ *
+ * @param permit the outstanding permit whose {@code rule} is meant, or null for a rule of the new command
+ */
+public record Claim(Kind kind, ReasonCode rule, @Nullable OutstandingCommand permit, Facts facts, Formula formula) {
+    /** What a proof shows. */
+    public enum Kind {
+        /** The command does not violate the rule. */
+        COMMAND_PASSES,
+        /** The command violates the overridden rule for no load but those of the override. */
+        NO_FURTHER_LOAD,
+        /** For some positions of the permitted devices, the command violates the rule whatever the unknown readings are. */
+        INDEPENDENT_OF_UNKNOWNS,
+        /** The permit does not violate the rule. This only serves the {@link PermitIndex}. */
+        PERMIT_PASSES,
+        /** The command does not endanger the permit. */
+        NO_CONFLICT,
+        /** For some positions of the permitted devices, the permit violates the rule without the command too. */
+        ALREADY_VIOLATED;
+
+        boolean allowsPermitPositions() {
+            return this == INDEPENDENT_OF_UNKNOWNS || this == ALREADY_VIOLATED;
+        }
+    }
+}

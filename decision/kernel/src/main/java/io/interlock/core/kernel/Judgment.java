@@ -1,0 +1,19 @@
+package io.interlock.core.kernel;
+
+import io.interlock.core.kernel.rules.ReasonCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The kernel's result for one command.
+ *
+ * @param deviceRefusal why the device's own state excludes the command, so that no rule was checked
+ * @param violations the rules that the command was not proven to pass, overridden ones included
+ * @param conflicts for some of the permits that the command may endanger, one claim without a proof
+ * @param authorization null if the command is refused
+ */
+public record Judgment(
+        @Nullable ReasonCode deviceRefusal,
+        List<Claim> violations,
+        List<Claim> conflicts,
+        @Nullable Authorization authorization) {}

@@ -1,0 +1,16 @@
+package io.interlock.core.kernel;
+
+import io.interlock.core.kernel.logic.Step;
+import java.util.List;
+
+/** The untrusted source of proofs. Whatever it does, it can cause a refusal, but no unsafe permit. */
+@FunctionalInterface
+public interface Prover {
+    /** Returns a proof of {@code claim}, or an empty list. */
+    List<Step> findProof(Claim claim);
+
+    /** Returns whether {@code conflict}, which refuses the command, makes a search for further conflicts useless. */
+    default boolean endsSearch(Claim conflict) {
+        return true;
+    }
+}

@@ -1,0 +1,32 @@
+package io.interlock.core.kernel.logic;
+
+import io.interlock.core.kernel.network.Feature;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The statement that, in {@code frame}, a path leads from {@code start} to the node {@code target}, or else to a node
+ * outside {@code ignoredNodes} that has one of {@code features}. Closing a switch never makes an atom false.
+ */
+public record Atom(
+        Frame frame,
+        int start,
+        int features,
+        int target,
+        @Nullable IntSet ignoredNodes) {
+    /** Returns whether the path ends at {@code target}. */
+    public boolean isConnection() {
+        return features == Feature.NONE;
+    }
+
+    /** Returns this atom with fewer kinds of target. At least one must be left. */
+    public Atom withoutFeatures(int removedFeatures) {
+        return new Atom(frame, start, features & ~removedFeatures, target, ignoredNodes);
+    }
+
+    Atom withStart(Frame newFrame, int newStart) {
+        return isConnection()
+                ? new Atom(newFrame, Math.min(newStart, target), features, Math.max(newStart, target), null)
+                : new Atom(newFrame, newStart, features, target, ignoredNodes);
+    }
+}

@@ -1,0 +1,74 @@
+package io.interlock.core.kernel.logic;
+
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The graph that a world has in {@code view} and {@code mode}, with a few switches in fixed positions. */
+public record Frame(View view, Mode mode, @Nullable FixedPosition positions) {
+    public static final Frame CONDUCTING = new Frame(View.CONDUCTING, Mode.WORLD, null);
+
+    /** A linked list. The first entry of a device counts. */
+    public record FixedPosition(
+            int device, boolean isClosed, @Nullable FixedPosition next) {}
+
+    public Frame withView(View newView) {
+        return new Frame(newView, mode, positions);
+    }
+
+    public Frame withMode(Mode newMode) {
+        return new Frame(view, newMode, positions);
+    }
+
+    public Frame withPosition(int device, boolean isClosed) {
+        return getFixedValue(device) == Truth.of(isClosed)
+                ? this
+                : new Frame(view, mode, new FixedPosition(device, isClosed, positions));
+    }
+
+    /** Returns the formula "{@code start} reaches a node with one of {@code features}". */
+    public Formula reaches(int start, int features) {
+        return new Formula.Literal(new Atom(this, start, features, IdIndex.ABSENT, null), true);
+    }
+
+    /** As {@link #reaches}, but the features of {@code ignoredNodes} do not count. */
+    public Formula reachesExcept(int start, int features, IntSet ignoredNodes) {
+        return new Formula.Literal(new Atom(this, start, features, IdIndex.ABSENT, ignoredNodes), true);
+    }
+
+    public Formula connects(int node1, int node2) {
+        return new Formula.Literal(
+                new Atom(this, Math.min(node1, node2), Feature.NONE, Math.max(node1, node2), null), true);
+    }
+
+    /** Returns the formula "some element of the {@link Domain} satisfies {@code body}". */
+    public Formula exists(int start, int feature, int barrierFeatures, IntFunction<Formula> body) {
+        return new Formula.Quantifier(false, new Domain(this, start, feature, barrierFeatures), body);
+    }
+
+    /** Returns UNCERTAIN unless this frame fixes the position of {@code point}. */
+    Truth getFixedValue(int point) {
+        for (FixedPosition position = positions; position != null; position = position.next) {
+            if (position.device == point) {
+                return Truth.of(position.isClosed);
+            }
+        }
+        return Truth.UNCERTAIN;
+    }
+
+    /** Returns true only if, in every world, this frame has all edges and features of {@code other}. */
+    boolean includesFrame(Frame other) {
+        return mode == other.mode
+                && view.includesView(other.view)
+                && isAtLeastAt(positions, other)
+                && isAtLeastAt(other.positions, other);
+    }
+
+    private boolean isAtLeastAt(@Nullable FixedPosition list, Frame other) {
+        return list == null
+                || (getFixedValue(list.device).isAtLeast(other.getFixedValue(list.device))
+                        && isAtLeastAt(list.next, other));
+    }
+}

@@ -1,0 +1,42 @@
+package io.interlock.core.kernel.logic;
+
+import io.interlock.core.kernel.network.Status;
+
+/** How a {@link Frame} turns the {@link Status} of a point into its value. A world decides the UNCERTAIN ones. */
+public enum Mode {
+    /** Every unknown point, and every device with a permit, has the value that the world gives it. */
+    WORLD,
+    /** The certain graph: all of those are open or dead. */
+    CERTAIN,
+    /** The possible graph: all of those are closed or live. */
+    POSSIBLE,
+    /** The largest certain graph that values of the unknown readings can give. */
+    PERMITS_INACTIVE,
+    /** The smallest possible graph that values of the unknown readings can give. */
+    PERMITS_ACTIVE,
+    /** The world selects the executed permits. A path in this mode exists for every value of the unknown readings. */
+    UNKNOWN_INACTIVE,
+    /** The world selects the executed permits. A path that this mode lacks exists for no value of the unknown readings. */
+    UNKNOWN_ACTIVE;
+
+    Truth getValue(int status) {
+        if ((status & (Status.UNKNOWN | Status.PERMITS)) == 0) {
+            return Truth.of(status == Status.ACTIVE);
+        }
+        return switch (this) {
+            case WORLD -> Truth.UNCERTAIN;
+            case CERTAIN -> Truth.FALSE;
+            case POSSIBLE -> Truth.TRUE;
+            case PERMITS_INACTIVE -> Truth.of((status & Status.PERMITS) == 0);
+            case PERMITS_ACTIVE -> Truth.of((status & Status.PERMITS) != 0);
+            case UNKNOWN_INACTIVE -> applyPermits(status, (status & Status.ACTIVE) != 0);
+            case UNKNOWN_ACTIVE -> applyPermits(status, (status & (Status.ACTIVE | Status.UNKNOWN)) != 0);
+        };
+    }
+
+    private static Truth applyPermits(int status, boolean isActive) {
+        return (status & (isActive ? Status.OPEN_PERMIT : Status.CLOSE_PERMIT)) != 0
+                ? Truth.UNCERTAIN
+                : Truth.of(isActive);
+    }
+}

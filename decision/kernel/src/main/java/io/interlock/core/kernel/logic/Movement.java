@@ -1,0 +1,71 @@
+package io.interlock.core.kernel.logic;
+
+import static io.interlock.core.kernel.logic.Formula.anyOf;
+
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
+import it.unimi.dsi.fastutil.ints.IntList;
+
+/**
+ * A command with its model data, or the application of a portable earth.
+ *
+ * @param device {@link IdIndex#ABSENT} for a portable earth
+ * @param isSupervised a synchro-check relay in the field supervises the close
+ */
+public record Movement(int device, SwitchKind kind, int node1, int node2, boolean isClose, boolean isSupervised) {
+    /** A formula about the two terminals of a switch, in one order. */
+    @FunctionalInterface
+    public interface SidedFormula {
+        Formula createFormula(int near, int far);
+    }
+
+    public static Movement of(GridModel model, Command command) {
+        int device = command.device();
+        SwitchKind kind = model.getSwitchKind(device);
+        boolean isSupervised = command.synchronize()
+                && kind == SwitchKind.BREAKER
+                && model.getSwitch(device).synchroCheck();
+        return new Movement(
+                device, kind, model.getNode1(device), model.getNode2(device), command.isClose(), isSupervised);
+    }
+
+    public static Movement ofPortableEarth(int node) {
+        return new Movement(IdIndex.ABSENT, SwitchKind.EARTHING_SWITCH, node, IdIndex.ABSENT, true, false);
+    }
+
+    public IntList getTerminals() {
+        return isEarthingSwitch() ? IntList.of(node1) : IntList.of(node1, node2);
+    }
+
+    public boolean isEarthingSwitch() {
+        return kind == SwitchKind.EARTHING_SWITCH;
+    }
+
+    public boolean isEarthing() {
+        return isClose && isEarthingSwitch();
+    }
+
+    public boolean isConnecting() {
+        return isClose && !isEarthingSwitch();
+    }
+
+    /** Returns whether this opens a load-breaking device. */
+    public boolean isOpening() {
+        return !isClose && kind.isLoadBreaking();
+    }
+
+    public Frame getFrameBefore() {
+        return Frame.CONDUCTING.withPosition(device, !isClose);
+    }
+
+    public Frame getFrameAfter() {
+        return Frame.CONDUCTING.withPosition(device, isClose);
+    }
+
+    /** Returns the disjunction of {@code formula} over both orders of the terminals. */
+    public Formula matchEitherSide(SidedFormula formula) {
+        return anyOf(formula.createFormula(node1, node2), formula.createFormula(node2, node1));
+    }
+}

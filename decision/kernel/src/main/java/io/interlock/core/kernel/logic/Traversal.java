@@ -1,0 +1,95 @@
+package io.interlock.core.kernel.logic;
+
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.GridModel;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntPredicate;
+
+/** The one graph search of the kernel. It reuses its arrays, so it is neither thread-safe nor reentrant. */
+public final class Traversal {
+    private final Adjacency adjacency;
+
+    /** The number of the certain component in which each node was last visited. Numbers are never reused. */
+    private final long[] componentNumbers;
+
+    private final IntArrayList seeds = new IntArrayList();
+    private final IntArrayList component = new IntArrayList();
+    private long componentNumber;
+    private long stepCount;
+
+    public Traversal(GridModel model) {
+        adjacency = model.getAdjacency();
+        componentNumbers = new long[model.getNodes().size()];
+    }
+
+    /** Returns the number of nodes that all searches have visited. */
+    public long getStepCount() {
+        return stepCount;
+    }
+
+    /**
+     * Passes to {@code visitor} every node that one of {@code starts} reaches in some of the {@code worlds} in which it
+     * does not reach {@code barrier}. Returns false, with nodes left out, if the visitor returns false or the search
+     * needs more than {@code stepLimit} steps.
+     */
+    public boolean visitRegion(
+            WorldSet worlds, Frame frame, IntList starts, Barrier barrier, long stepLimit, IntPredicate visitor) {
+        long firstStep = stepCount;
+        long previousNumber = componentNumber;
+        seeds.clear();
+        seeds.addAll(starts);
+        for (int seedIndex = 0; seedIndex < seeds.size(); seedIndex++) {
+            if (componentNumbers[seeds.getInt(seedIndex)] > previousNumber) {
+                continue;
+            }
+            int seedCount = seeds.size();
+            boolean isBlocked = false;
+            componentNumber++;
+            component.clear();
+            addNode(seeds.getInt(seedIndex));
+            for (int index = 0; index < component.size() && !isBlocked; index++) {
+                if (++stepCount - firstStep > stepLimit) {
+                    return false;
+                }
+                int node = component.getInt(index);
+                isBlocked = barrier.nodes().contains(node)
+                        || worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE)
+                        || !expandNode(worlds, frame, node, previousNumber);
+            }
+            if (isBlocked) {
+                seeds.size(seedCount);
+                continue;
+            }
+            for (int index = 0; index < component.size(); index++) {
+                if (!visitor.test(component.getInt(index))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Returns false if a certain edge leads to an earlier component. Only a blocked one can have been left incomplete. */
+    private boolean expandNode(WorldSet worlds, Frame frame, int node, long previousNumber) {
+        for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+            int neighbor = adjacency.getTarget(edge);
+            Truth value =
+                    componentNumbers[neighbor] == componentNumber ? Truth.FALSE : worlds.getEdgeValue(frame, edge);
+            if (value == Truth.UNCERTAIN) {
+                seeds.add(neighbor);
+            } else if (value == Truth.TRUE) {
+                if (componentNumbers[neighbor] > previousNumber) {
+                    return false;
+                }
+                addNode(neighbor);
+            }
+        }
+        return true;
+    }
+
+    private void addNode(int node) {
+        componentNumbers[node] = componentNumber;
+        component.add(node);
+    }
+}

@@ -1,0 +1,119 @@
+package io.interlock.core.kernel.logic;
+
+import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.HOLD;
+import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
+import static io.interlock.core.kernel.network.Feature.REPORTED_LIVE_SENSOR;
+import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
+import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
+
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.network.FeatureIndex;
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.model.Adjacency;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import org.jspecify.annotations.Nullable;
+
+/** The worlds that agree with some facts and with an assignment to some of the uncertain points. Immutable. */
+public final class WorldSet {
+    private final Facts facts;
+    private final FeatureIndex featureIndex;
+    private final Adjacency adjacency;
+    private final Int2ObjectMap<Truth> assignment;
+
+    /** If not null, the closed ones of the devices that only a permit makes uncertain. */
+    private final @Nullable IntSet closedDevices;
+
+    public WorldSet(Facts facts) {
+        this(facts, Int2ObjectMaps.emptyMap(), null);
+    }
+
+    private WorldSet(Facts facts, Int2ObjectMap<Truth> assignment, @Nullable IntSet closedDevices) {
+        this.facts = facts;
+        this.assignment = assignment;
+        this.closedDevices = closedDevices;
+        featureIndex = facts.getFeatureIndex();
+        adjacency = facts.getModel().getAdjacency();
+    }
+
+    /** Returns the worlds in which {@code points} have the value {@code isActive}. An assigned point keeps its value. */
+    public WorldSet withValues(IntList points, boolean isActive) {
+        Int2ObjectMap<Truth> extended = new Int2ObjectOpenHashMap<>(assignment);
+        points.forEach(point -> extended.putIfAbsent(point, Truth.of(isActive)));
+        return new WorldSet(facts, extended, closedDevices);
+    }
+
+    /** Returns the worlds in which, of the permitted devices with a known reading, just {@code closedDevices} are closed. */
+    public static WorldSet ofPermitPositions(Facts facts, IntList closedDevices) {
+        return new WorldSet(facts, Int2ObjectMaps.emptyMap(), new IntOpenHashSet(closedDevices));
+    }
+
+    public Facts getFacts() {
+        return facts;
+    }
+
+    public Truth getPointValue(Frame frame, int point) {
+        Truth fixedValue = frame.getFixedValue(point);
+        if (fixedValue != Truth.UNCERTAIN) {
+            return fixedValue;
+        }
+        int status = facts.getStatus(point);
+        Truth value = frame.mode().getValue(status);
+        if (value != Truth.UNCERTAIN) {
+            return value;
+        }
+        boolean isUnknown = frame.mode() == Mode.WORLD && (status & Status.UNKNOWN) != 0;
+        return closedDevices == null || isUnknown
+                ? assignment.getOrDefault(point, value)
+                : Truth.of(closedDevices.contains(point));
+    }
+
+    public Truth getEdgeValue(Frame frame, int edge) {
+        Truth value = frame.view().getValue(adjacency.getKind(edge));
+        return value != Truth.UNCERTAIN ? value : getPointValue(frame, adjacency.getElement(edge));
+    }
+
+    /** Returns whether "a path of {@code atom} may end at {@code node}" has at least the value {@code bound}. */
+    public boolean isTarget(Atom atom, int node, Truth bound) {
+        return atom.isConnection()
+                ? node == atom.target()
+                : hasFeature(atom.frame(), node, atom.features(), bound)
+                        && (atom.ignoredNodes() == null || !atom.ignoredNodes().contains(node));
+    }
+
+    /** Returns whether "{@code node} has one of {@code features}" has at least the value {@code bound}. */
+    public boolean hasFeature(Frame frame, int node, int features, Truth bound) {
+        if ((featureIndex.getFixedFeatures(node) & features) != 0) {
+            return true;
+        }
+        if ((featureIndex.getVariableFeatures(node) & features) != 0) {
+            for (int index = 0; index < featureIndex.getPointCount(node); index++) {
+                if (givesFeature(frame, featureIndex.getPoint(node, index), features, bound)) {
+                    return true;
+                }
+            }
+        }
+        return (features & (EARTH | REPORTED_EARTH | HOLD)) != 0 && (facts.getTagFeatures(node) & features) != 0;
+    }
+
+    /** Returns whether "{@code point} gives its nodes one of {@code features}" has at least the value {@code bound}. */
+    public boolean givesFeature(Frame frame, int point, int features, Truth bound) {
+        int candidates = featureIndex.getPointFeatures(point) & features;
+        return switch (candidates) {
+            case Feature.NONE -> false;
+            case TRAVELING_DISCONNECTOR -> (facts.getStatus(point) & Status.IN_TRAVEL) != 0;
+            case UNKNOWN_DISCONNECTOR, UNKNOWN_DISCONNECTOR | TRAVELING_DISCONNECTOR ->
+                (facts.getStatus(point) & Status.UNKNOWN) != 0;
+            case REPORTED_EARTH, REPORTED_LIVE_SENSOR ->
+                (facts.getStatus(point) & Status.ACTIVE) != 0
+                        && getPointValue(frame, point).isAtLeast(bound);
+            default -> getPointValue(frame, point).isAtLeast(bound);
+        };
+    }
+}

@@ -1,0 +1,43 @@
+package io.interlock.core.kernel.network;
+
+/** Bit flags for what a rule can look for at a node. */
+public final class Feature {
+    public static final int NONE = 0;
+
+    /** A closed earthing switch or a portable earth. */
+    public static final int EARTH = 1;
+
+    /** An {@link #EARTH} that is portable or reads CLOSED, as opposed to one that a world only assumes closed. */
+    public static final int REPORTED_EARTH = 1 << 1;
+
+    public static final int HOLD = 1 << 2;
+    public static final int SOURCE = 1 << 3;
+    public static final int LOAD = 1 << 4;
+
+    /** A {@link #LOAD} that is not a shunt. */
+    public static final int CUSTOMER = 1 << 5;
+
+    /** An end of a line or transformer. */
+    public static final int BRANCH = 1 << 6;
+
+    public static final int LIVE_SENSOR = 1 << 7;
+
+    /** A terminal of a disconnector whose reading is unknown, whatever its position in a world. */
+    public static final int UNKNOWN_DISCONNECTOR = 1 << 8;
+
+    /** An {@link #UNKNOWN_DISCONNECTOR} with a fresh in-travel reading. */
+    public static final int TRAVELING_DISCONNECTOR = 1 << 9;
+
+    /** A {@link #LIVE_SENSOR} that reads LIVE. */
+    public static final int REPORTED_LIVE_SENSOR = 1 << 10;
+
+    /** The highest flag. */
+    public static final int LAST = REPORTED_LIVE_SENSOR;
+
+    public static final int VOLTAGE = SOURCE | LIVE_SENSOR;
+
+    /** Loads can back-feed. */
+    public static final int INFEED = VOLTAGE | LOAD;
+
+    private Feature() {}
+}

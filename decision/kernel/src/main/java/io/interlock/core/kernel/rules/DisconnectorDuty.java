@@ -1,0 +1,61 @@
+package io.interlock.core.kernel.rules;
+
+import static io.interlock.core.kernel.logic.Formula.allOf;
+import static io.interlock.core.kernel.logic.Formula.anyOf;
+import static io.interlock.core.kernel.logic.Formula.not;
+import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
+import static io.interlock.core.kernel.network.Feature.LOAD;
+import static io.interlock.core.kernel.network.Feature.SOURCE;
+
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.network.Feature;
+import java.util.function.IntFunction;
+
+/** The current that the disconnector {@code device} would switch. Four rules share these terms. */
+record DisconnectorDuty(int device, int node1, int node2, Frame before) {
+    static DisconnectorDuty of(RuleScope scope, int device, Frame before) {
+        return new DisconnectorDuty(
+                device, scope.model().getNode1(device), scope.model().getNode2(device), before);
+    }
+
+    Formula matchEitherSide(Movement.SidedFormula formula) {
+        return anyOf(formula.createFormula(node1, node2), formula.createFormula(node2, node1));
+    }
+
+    /** Returns the graph before the command, with the disconnector open. */
+    Frame getOpenFrame() {
+        return before.withPosition(device, false);
+    }
+
+    /** Closed switches alone join its terminals in {@code frame}. A loop through a line or transformer is no bypass. */
+    Formula isBypassed(Frame frame) {
+        return frame.withPosition(device, false).withView(View.SWITCHES_ONLY).connects(node1, node2);
+    }
+
+    Formula isEnergized(int node) {
+        return reachesSourceOr(node, Feature.NONE);
+    }
+
+    Formula hasSourceOrLoad(int node) {
+        return reachesSourceOr(node, LOAD);
+    }
+
+    /** One side is energized, and the other has a source or load. */
+    Formula carriesLoad(IntFunction<Formula> isEnergized, IntFunction<Formula> hasSourceOrLoad) {
+        return allOf(
+                hasSourceOrLoad.apply(node1),
+                hasSourceOrLoad.apply(node2),
+                anyOf(isEnergized.apply(node1), isEnergized.apply(node2)));
+    }
+
+    /** A live sensor that no source reaches before the command acts as a source. */
+    private Formula reachesSourceOr(int node, int features) {
+        Frame open = getOpenFrame();
+        return anyOf(
+                open.reaches(node, SOURCE | features),
+                allOf(open.reaches(node, LIVE_SENSOR), not(before.reaches(node, SOURCE))));
+    }
+}

@@ -1,0 +1,30 @@
+package io.interlock.core.kernel.rules;
+
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Movement;
+
+/** An interlocking rule. The kernel permits a movement only with a proof that no world satisfies its formula. */
+public interface Rule {
+    /** Returns the condition under which {@code movement} violates this rule. */
+    Formula defineViolation(Movement movement, RuleScope scope);
+
+    /** Returns the condition that no later command may bring about for a permit of {@code movement}. */
+    default Formula defineEndangerment(Movement movement, RuleScope scope) {
+        return defineViolation(movement, scope);
+    }
+
+    /** Returns the violation that an override needs to hold for every value of the unknown readings. */
+    default Formula defineKnownViolation(Movement movement, RuleScope scope) {
+        return defineViolation(movement, scope);
+    }
+
+    /** Returns false if {@link #defineEndangerment} is a statement about several worlds. */
+    default boolean isDefinedOnOneWorld() {
+        return true;
+    }
+
+    /** Returns whether a violation concerns particular loads, so that an override covers only those. */
+    default boolean namesLoads() {
+        return false;
+    }
+}

@@ -1,0 +1,59 @@
+package io.interlock.core.kernel.rules;
+
+import static io.interlock.core.kernel.logic.Formula.allOf;
+import static io.interlock.core.kernel.logic.Formula.anyOf;
+import static io.interlock.core.kernel.logic.Formula.not;
+import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.REPORTED_LIVE_SENSOR;
+import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.VOLTAGE;
+
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.View;
+import java.util.function.Function;
+
+/** A close has a terminal whose color is UNDEFINED, or only POSSIBLE. */
+record UndefinedAreaRule() implements Rule {
+    @Override
+    public Formula defineViolation(Movement movement, RuleScope scope) {
+        return hasUndefinedTerminal(movement, Mode.CERTAIN, Mode.POSSIBLE);
+    }
+
+    /** The readings contradict each other, or permits alone make the color POSSIBLE. */
+    @Override
+    public Formula defineKnownViolation(Movement movement, RuleScope scope) {
+        return hasUndefinedTerminal(movement, Mode.PERMITS_INACTIVE, Mode.PERMITS_ACTIVE);
+    }
+
+    private static Formula hasUndefinedTerminal(Movement movement, Mode lower, Mode upper) {
+        if (!movement.isClose()) {
+            return Formula.of(false);
+        }
+        Frame before = movement.getFrameBefore();
+        return movement.isEarthing()
+                ? isUndefined(before, movement.node1(), lower, upper)
+                : movement.matchEitherSide((near, far) -> isUndefined(before, near, lower, upper));
+    }
+
+    /** A color is POSSIBLE if a path is absent in mode {@code lower} and present in {@code upper}. */
+    private static Formula isUndefined(Frame frame, int node, Mode lower, Mode upper) {
+        Function<Mode, Formula> isEnergized = mode -> frame.withMode(mode).reaches(node, VOLTAGE);
+        Function<Mode, Formula> isEarthed =
+                mode -> frame.withMode(mode).withView(View.WITHOUT_TRANSFORMERS).reaches(node, EARTH);
+        Formula mayBeEnergized = frame.withMode(upper).reaches(node, SOURCE | REPORTED_LIVE_SENSOR);
+        Formula mayBeEarthedOrLive = anyOf(isEarthed.apply(upper), isEnergized.apply(upper));
+        return anyOf(
+                allOf(isEnergized.apply(Mode.CERTAIN), isEarthed.apply(Mode.CERTAIN)),
+                allOf(
+                        not(isEnergized.apply(lower)),
+                        anyOf(mayBeEnergized, allOf(mayBeEarthedOrLive, not(isEarthed.apply(lower))))));
+    }
+
+    @Override
+    public boolean isDefinedOnOneWorld() {
+        return false;
+    }
+}

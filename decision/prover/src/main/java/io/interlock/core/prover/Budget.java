@@ -1,0 +1,93 @@
+package io.interlock.core.prover;
+
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.ProofChecker;
+import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.WorldSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+
+/** The work limit of one search. It counts steps, not time, so that a search is reproducible. */
+final class Budget {
+    private final Workspace workspace;
+    private final long firstStep;
+    private final long stepLimit;
+    private long extraStepCount;
+    private long reservedSteps;
+
+    /** Ends a search without a result. */
+    static final class ExhaustedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        ExhaustedException() {
+            super(null, null, false, false);
+        }
+    }
+
+    Budget(Workspace workspace, long stepLimit) {
+        this.workspace = workspace;
+        this.stepLimit = stepLimit;
+        firstStep = workspace.getStepCount();
+    }
+
+    /** Withholds a quarter of the steps for another method, or releases them. */
+    void setReserve(boolean isReserved) {
+        reservedSteps = isReserved ? stepLimit / 4 : 0;
+    }
+
+    long getUsedSteps() {
+        return workspace.getStepCount() - firstStep + extraStepCount;
+    }
+
+    /** Counts work other than graph searches. */
+    void addSteps(long stepCount) {
+        extraStepCount += stepCount;
+    }
+
+    /** Returns the steps that are left, or throws {@link ExhaustedException}. */
+    long requireSteps() {
+        long remainingSteps = stepLimit - reservedSteps - getUsedSteps();
+        if (remainingSteps <= 0) {
+            throw new ExhaustedException();
+        }
+        return remainingSteps;
+    }
+
+    /** The outcome is LIMIT_REACHED only if the search needs more than {@code maxSteps}. */
+    PathFinder.Result findPath(WorldSet worlds, Atom atom, Truth bound, long maxSteps) {
+        PathFinder.Result result =
+                workspace.pathFinder().findPath(worlds, atom, bound, Math.min(maxSteps, requireSteps()));
+        requireSteps();
+        return result;
+    }
+
+    /** Returns whether the kernel accepts {@code cut}, or UNCERTAIN if that takes more than {@code maxSteps}. */
+    Truth checkCut(WorldSet worlds, List<Formula.Literal> assumptions, Step.Cut cut, long maxSteps) {
+        long startCount = workspace.getStepCount();
+        boolean isValid = ProofChecker.checkCut(
+                worlds, assumptions, cut, workspace.traversal(), Math.min(maxSteps, requireSteps()));
+        requireSteps();
+        return workspace.getStepCount() - startCount > maxSteps ? Truth.UNCERTAIN : Truth.of(isValid);
+    }
+
+    /** Returns a path of {@code atom} in the possible graph that avoids {@code barrier}. */
+    PathFinder.Result findPathAvoiding(WorldSet worlds, Atom atom, Barrier barrier) {
+        IntSet region = new IntOpenHashSet();
+        workspace
+                .traversal()
+                .visitRegion(
+                        worlds,
+                        atom.frame(),
+                        IntList.of(atom.start()),
+                        barrier,
+                        requireSteps(),
+                        node -> region.add(node) && !worlds.isTarget(atom, node, Truth.UNCERTAIN));
+        requireSteps();
+        return workspace.pathFinder().findPath(worlds, atom, Truth.UNCERTAIN, Long.MAX_VALUE, region);
+    }
+}

@@ -1,0 +1,17 @@
+package io.interlock.core.prover;
+
+import io.interlock.core.kernel.logic.Step;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+
+/** What a search found out about a formula. */
+public sealed interface Solution {
+    /** No world satisfies it. */
+    record Proof(List<Step> steps) implements Solution {}
+
+    /** The world in which, of the uncertain points, exactly {@code activePoints} are closed or live satisfies it. */
+    record Witness(IntList activePoints) implements Solution {}
+
+    /** The search reached its work limit. */
+    record Undecided() implements Solution {}
+}

@@ -1,0 +1,138 @@
+package io.interlock.benchmarks.check;
+
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.rules.CommandChecker;
+import io.interlock.core.rules.ReadingAges;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.Verdict;
+import java.util.List;
+import java.util.Locale;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/**
+ * Measures the time of each check in a {@link StormTraffic}, and bounds the needless refusals and preemptions: one for
+ * which the search found a violating world is required, so only an undecided one can be needless.
+ */
+@CommandLine.Command(name = "storm", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class StormBenchmark implements Runnable {
+    @Option(names = "--grid", description = "A station count for the generator, or a model file.")
+    String grid = "420";
+
+    @Option(names = "--silent-percent", split = ",")
+    List<Integer> silentPercentages = List.of(0, 10, 50, 90);
+
+    @Option(names = "--permits", split = ",")
+    List<Integer> permitCounts = List.of(80, 1_000);
+
+    @Option(names = "--holds", split = ",")
+    List<Integer> holdCounts = List.of(200);
+
+    @Option(names = "--requests", description = "Measured requests for each seed.")
+    int requestCount = 5_000;
+
+    @Option(names = "--seeds", split = ",")
+    List<Long> seeds = List.of(1L);
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new StormBenchmark()).execute(arguments));
+    }
+
+    @Override
+    public void run() {
+        new Measurement(Grids.loadModel("420")).runStorm(30, 300, 200, 0);
+        GridModel model = Grids.loadModel(grid);
+        for (int holdCount : holdCounts) {
+            for (int permitCount : permitCounts) {
+                for (int silentPercent : silentPercentages) {
+                    Measurement measurement = new Measurement(model);
+                    seeds.forEach(seed -> measurement.runStorm(silentPercent, permitCount, holdCount, seed));
+                    System.out.printf(
+                            Locale.ROOT,
+                            "%4d holds %4d permits %2d%% silent: %s%n",
+                            holdCount,
+                            permitCount,
+                            silentPercent,
+                            measurement.formatResult());
+                }
+            }
+        }
+    }
+
+    private final class Measurement {
+        private final GridModel model;
+        private final Histogram latenciesNs = new Histogram(3);
+        private int permittedCount;
+        private int unprovenCount;
+        private int openingCount;
+        private int blockedOpeningCount;
+        private int dispatchCount;
+        private int needlesslyVoidedCount;
+        private int slowCount;
+
+        Measurement(GridModel model) {
+            this.model = model;
+        }
+
+        void runStorm(int silentPercent, int permitCount, int holdCount, long seed) {
+            StormTraffic traffic = new StormTraffic(model, silentPercent, permitCount, holdCount, seed);
+            CommandChecker checker =
+                    new CommandChecker(traffic.getState(), RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
+            StormTraffic.Check check = (command, permitId) ->
+                    permitId == null ? checker.checkCommand(command) : checker.recheckPermit(command, permitId);
+            while (traffic.getPermitCount() < permitCount) {
+                traffic.runRequest(check);
+            }
+            for (int request = -permitCount; request < requestCount; request++) {
+                if (request >= 0) {
+                    traffic.silenceStation();
+                }
+                traffic.runRequest(request < 0 ? check : (command, permitId) -> measureCheck(check, command, permitId));
+            }
+        }
+
+        private Verdict measureCheck(StormTraffic.Check check, Command command, @Nullable String permitId) {
+            long startNs = System.nanoTime();
+            Verdict verdict = check.decideRequest(command, permitId);
+            long latencyNs = System.nanoTime() - startNs;
+            latenciesNs.recordValue(latencyNs);
+            slowCount += latencyNs > 5_000_000 ? 1 : 0;
+            List<Reason> reasons = verdict.reasons();
+            if (reasons.isEmpty()) {
+                permittedCount++;
+                dispatchCount += verdict.preemptions().size();
+            } else if (reasons.stream().allMatch(Reason::undecided)) {
+                unprovenCount++;
+                needlesslyVoidedCount += permitId == null ? 0 : 1;
+            }
+            if (permitId != null) {
+                dispatchCount++;
+            } else if (Movement.of(model, command).isOpening()) {
+                openingCount++;
+                blockedOpeningCount +=
+                        reasons.stream().anyMatch(reason -> reason.code() == ReasonCode.PERMIT_CONFLICT) ? 1 : 0;
+            }
+            return verdict;
+        }
+
+        String formatResult() {
+            return String.format(
+                    Locale.ROOT,
+                    "%s, over 5 ms %d, unproven %d/%d, blocked openings %d/%d, voided without proof %d/%d",
+                    CheckLatencyBenchmark.formatLatencies(latenciesNs),
+                    slowCount,
+                    unprovenCount,
+                    permittedCount + unprovenCount,
+                    blockedOpeningCount,
+                    openingCount,
+                    needlesslyVoidedCount,
+                    dispatchCount);
+        }
+    }
+}
