@@ -11,6 +11,7 @@
     <module>decision/model</module>
     <module>decision/kernel</module>
     <module>decision/prover</module>
+    <module>decision/explain</module>
     <module>decision/state</module>
     <module>decision/planning</module>
     <module>service/protocol</module>

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>interlock-prover</artifactId>
-  <description>Topology searches and rule evaluation.</description>
+  <description>Untrusted searches: for proofs, for violating worlds and for colors.</description>
 
   <dependencies>
     <dependency>
@@ -16,39 +16,5 @@
       <artifactId>interlock-kernel</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.interlock</groupId>
-      <artifactId>interlock-model</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.interlock</groupId>
-      <artifactId>interlock-generator</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.interlock</groupId>
-      <artifactId>interlock-oracle</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <goals>
-              <goal>test-jar</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

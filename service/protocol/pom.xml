@@ -42,7 +42,7 @@
     </dependency>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-prover</artifactId>
+      <artifactId>interlock-explain</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -29,7 +29,7 @@
     </dependency>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-prover</artifactId>
+      <artifactId>interlock-explain</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -13,9 +13,9 @@ import javax.tools.ToolProvider;
 /** A bug that is compiled into a copy of one source file of the service, and the promise that it must break. */
 enum PlantedBug {
     NO_CONFLICT_CHECK(
-            "decision/prover",
-            "TopologyState",
-            "public void putOutstanding\\(.*\\{",
+            "decision/kernel",
+            "NetworkState",
+            "public final void putOutstanding\\(.*\\{",
             "$0 if (true) return;",
             Fault.DROP_STATION_LINKS,
             Promise.SAFE_PERMITS),

@@ -172,7 +172,7 @@ public final class Oracle {
         if (!isOpening(command)) {
             return permit.phase() == Phase.ISSUED
                     ? endangersRetained(permit, command)
-                    : endangersPermit(permit.command(), command, rule -> true);
+                    : endangersPermit(permit.command(), command, selectRules(permit));
         }
         return permit.phase() != Phase.OVERDUE
                 && endangersRetained(permit, command)
@@ -180,7 +180,16 @@ public final class Oracle {
     }
 
     private boolean endangersRetained(Permit permit, TestCommand command) {
-        return new Oracle(state.retainReadings(permit)).endangersPermit(permit.command(), command, rule -> true);
+        return new Oracle(state.retainReadings(permit)).endangersPermit(permit.command(), command, selectRules(permit));
+    }
+
+    /** An opening violates a hold only if it does for every unknown value, so never while its own position is unknown. */
+    private Predicate<OracleCode> selectRules(Permit permit) {
+        OracleReading reading =
+                state.retainReadings(permit).getReading(permit.command().device());
+        boolean isBlindOpening =
+                isOpening(permit.command()) && reading.isUnknown() && reading != OracleReading.IN_TRAVEL;
+        return rule -> rule != OracleCode.TAGGED || !isBlindOpening;
     }
 
     private boolean endangersPermit(TestCommand permit, TestCommand command, Predicate<OracleCode> isSelected) {

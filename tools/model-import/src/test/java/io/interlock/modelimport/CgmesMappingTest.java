@@ -22,7 +22,7 @@ import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.ModelDefinition.VoltageSensor;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.rules.CommandChecker;
+import io.interlock.core.rules.CommandEvaluator;
 import io.interlock.core.rules.ReadingAges;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.topology.TopologyState;
@@ -166,7 +166,7 @@ class CgmesMappingTest extends ImportTestBase {
         TopologyState topology = new TopologyState(result.model());
         Map.of("Q0", Reading.CLOSED, "tie", Reading.OPEN, "Q8", Reading.OPEN)
                 .forEach((device, reading) -> topology.setReading(points.requireIndex(device), reading));
-        CommandChecker checker = new CommandChecker(topology, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
+        CommandEvaluator checker = new CommandEvaluator(topology, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
         Map.of("tie", ReasonCode.UNSYNCHRONIZED_PARALLEL, "Q8", ReasonCode.EARTH_ENERGIZED)
                 .forEach((device, expected) -> assertThat(
                                 checker.checkCommand(new Command(points.requireIndex(device), Action.CLOSE, false))

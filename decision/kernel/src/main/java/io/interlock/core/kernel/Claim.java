@@ -1,6 +1,10 @@
 package io.interlock.core.kernel;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.rules.ReasonCode;
@@ -22,13 +26,22 @@ public record Claim(Kind kind, ReasonCode rule, @Nullable OutstandingCommand per
         INDEPENDENT_OF_UNKNOWNS,
         /** The permit does not violate the rule. This only serves the {@link PermitIndex}. */
         PERMIT_PASSES,
+        /** The permit does not violate the rule with the command outstanding too. */
+        PERMIT_STILL_PASSES,
         /** The command does not endanger the permit. */
         NO_CONFLICT,
         /** For some positions of the permitted devices, the permit violates the rule without the command too. */
         ALREADY_VIOLATED;
 
-        boolean allowsPermitPositions() {
-            return this == INDEPENDENT_OF_UNKNOWNS || this == ALREADY_VIOLATED;
+        /** A proof of a violation may select the executed permits, and a proof of its absence the unknown values. */
+        boolean allowsSelection(Step.Selection selection) {
+            return (this == INDEPENDENT_OF_UNKNOWNS || this == ALREADY_VIOLATED)
+                    == (selection instanceof Step.PermitPositions);
         }
+    }
+
+    /** For a conflict, returns whether {@code movement} voids the permit instead of being refused for it. */
+    public boolean isPreemptedBy(Movement movement) {
+        return movement.isOpening() && !requireNonNull(permit).isDispatched();
     }
 }

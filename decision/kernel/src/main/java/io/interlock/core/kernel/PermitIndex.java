@@ -3,15 +3,19 @@ package io.interlock.core.kernel;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.ProtectedPermit.Obligation;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Support;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleModes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It is a cache: it follows the change log of the state when it is used, and no replica stores it.
  */
 final class PermitIndex {
+    /** The number of permits whose proofs one check may renew. */
+    private static final int MAX_RENEWAL_COUNT = 3;
+
     private final NetworkState state;
     private final RuleModes modes;
     private final Int2ObjectMap<List<ProtectedPermit>> permitsByDevice = new Int2ObjectOpenHashMap<>();
@@ -36,6 +43,7 @@ final class PermitIndex {
     private final Map<ProtectedPermit, IntSet> keysByPermit = new LinkedHashMap<>();
     private final SequencedSet<ProtectedPermit> unindexedPermits = new LinkedHashSet<>();
     private long changeCount;
+    private Map<Command, Map<ReasonCode, Support>> latestProofs = Map.of();
 
     /** {@code original}, if not null, is an index with the same model and modes whose proofs are reused. */
     PermitIndex(NetworkState state, RuleModes modes, @Nullable PermitIndex original) {
@@ -51,8 +59,12 @@ final class PermitIndex {
         return modes;
     }
 
-    /** Applies the changes of the state. Must precede all other calls of a check. */
-    void applyChanges() {
+    /** Keeps the proofs of the latest command, for the permit that may follow. */
+    void rememberProofs(Command command, Map<ReasonCode, Support> supports) {
+        latestProofs = Map.of(command, supports);
+    }
+
+    private void applyChanges() {
         Set<ProtectedPermit> changedPermits = new LinkedHashSet<>();
         boolean isReplayed = state.replayChanges(changeCount, key -> {
             updateDevice(key);
@@ -66,22 +78,24 @@ final class PermitIndex {
         changeCount = state.getChangeCount();
         for (ProtectedPermit permit : changedPermits) {
             if (keysByPermit.containsKey(permit) && !isProven(permit)) {
-                removePermit(permit);
-                unindexedPermits.addFirst(permit);
+                updateDevice(permit.permit.command().device());
             }
         }
     }
 
-    /** Returns up to {@code count} permits that are not indexed: the most recently changed ones, then all in turn. */
-    List<ProtectedPermit> rotateUnindexed(int count) {
-        List<ProtectedPermit> permits = unindexedPermits.stream().limit(count).toList();
-        permits.forEach(unindexedPermits::addLast);
-        return permits;
-    }
-
     /** Returns all permits except the indexed ones that do not depend on {@code device}. */
-    List<ProtectedPermit> listCandidates(int device) {
-        unindexedPermits.removeIf(this::indexIfProven);
+    List<ProtectedPermit> listCandidates(int device, ClaimChecker checker) {
+        applyChanges();
+        Facts facts = new Facts(state);
+        int renewalCount = 0;
+        for (Iterator<ProtectedPermit> permits = unindexedPermits.iterator(); permits.hasNext(); ) {
+            ProtectedPermit permit = permits.next();
+            if (indexIfProven(permit)) {
+                permits.remove();
+            } else if (renewalCount < MAX_RENEWAL_COUNT && permit.renewProofs(facts, checker)) {
+                renewalCount++;
+            }
+        }
         List<ProtectedPermit> candidates = new ArrayList<>(permitsByKey.getOrDefault(device, List.of()));
         candidates.addAll(unindexedPermits);
         return candidates;
@@ -121,7 +135,11 @@ final class PermitIndex {
                     .filter(other -> other.permit.command().equals(outstanding.command()))
                     .map(other -> other.obligations)
                     .findFirst()
-                    .orElseGet(() -> ProtectedPermit.listObligations(outstanding.command(), state.getModel(), modes));
+                    .orElseGet(() -> ProtectedPermit.listObligations(
+                            outstanding.command(),
+                            state.getModel(),
+                            modes,
+                            latestProofs.getOrDefault(outstanding.command(), Map.of())));
             ProtectedPermit permit = new ProtectedPermit(outstanding, obligations);
             permitsByDevice.computeIfAbsent(device, unused -> new ArrayList<>()).add(permit);
             unindexedPermits.addFirst(permit);

@@ -1,24 +1,22 @@
 package io.interlock.core.prover;
 
 import io.interlock.core.kernel.logic.Atom;
-import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.ProofChecker;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 
 /** The work limit of one search. It counts steps, not time, so that a search is reproducible. */
 final class Budget {
+    /** Creating a part of a formula takes as long as visiting this many nodes of the grid. */
+    static final long STEPS_PER_FORMULA = 4;
+
     private final Workspace workspace;
     private final long firstStep;
     private final long stepLimit;
     private long extraStepCount;
-    private long reservedSteps;
 
     /** Ends a search without a result. */
     static final class ExhaustedException extends RuntimeException {
@@ -35,9 +33,11 @@ final class Budget {
         firstStep = workspace.getStepCount();
     }
 
-    /** Withholds a quarter of the steps for another method, or releases them. */
-    void setReserve(boolean isReserved) {
-        reservedSteps = isReserved ? stepLimit / 4 : 0;
+    /** Throws {@link ExhaustedException} if the kernel would reject another split at {@code depth}. */
+    static void requireDepth(int depth) {
+        if (depth >= ProofChecker.MAX_DEPTH / 2) {
+            throw new ExhaustedException();
+        }
     }
 
     long getUsedSteps() {
@@ -51,7 +51,7 @@ final class Budget {
 
     /** Returns the steps that are left, or throws {@link ExhaustedException}. */
     long requireSteps() {
-        long remainingSteps = stepLimit - reservedSteps - getUsedSteps();
+        long remainingSteps = stepLimit - getUsedSteps();
         if (remainingSteps <= 0) {
             throw new ExhaustedException();
         }
@@ -75,19 +75,7 @@ final class Budget {
         return workspace.getStepCount() - startCount > maxSteps ? Truth.UNCERTAIN : Truth.of(isValid);
     }
 
-    /** Returns a path of {@code atom} in the possible graph that avoids {@code barrier}. */
-    PathFinder.Result findPathAvoiding(WorldSet worlds, Atom atom, Barrier barrier) {
-        IntSet region = new IntOpenHashSet();
-        workspace
-                .traversal()
-                .visitRegion(
-                        worlds,
-                        atom.frame(),
-                        IntList.of(atom.start()),
-                        barrier,
-                        requireSteps(),
-                        node -> region.add(node) && !worlds.isTarget(atom, node, Truth.UNCERTAIN));
-        requireSteps();
-        return workspace.pathFinder().findPath(worlds, atom, Truth.UNCERTAIN, Long.MAX_VALUE, region);
+    Workspace getWorkspace() {
+        return workspace;
     }
 }

@@ -1,14 +1,14 @@
 package io.interlock.core.prover;
 
-import io.interlock.core.kernel.logic.Atom;
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Step;
-import io.interlock.core.kernel.logic.WorldSet;
-import io.interlock.core.prover.ConjunctionSolver.Refuted;
-import io.interlock.core.prover.ConjunctionSolver.Result;
-import io.interlock.core.prover.ConjunctionSolver.Satisfied;
+import io.interlock.core.prover.FormulaTree.Node;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,95 +16,109 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides one formula. Where the {@link Bounds} do not refute it, it selects literals that would satisfy it. If the
- * {@link ConjunctionSolver} refutes those, it splits into cases on the ones that contradict each other.
+ * Decides one formula with a tableau. Where the {@link Bounds} do not refute a case, the {@link ConjunctionSolver} looks for
+ * a world with the literals that it requires. If the formula is false there, a disjunction that the world violates is split.
  */
 final class CaseSearch {
-    private final WorldSet worlds;
-    private final Budget budget;
-    private final Bounds.Node root;
-    private final Map<Atom, Boolean> assumedAtoms = new HashMap<>();
 
-    /** The steps that need no assumption. They precede all cases, so the kernel checks each once. */
+    private final Bounds bounds;
+    private final Budget budget;
+    private final FormulaTree tree;
+
+    /** The steps that hold in all cases. They come first, so the kernel checks each once. */
     private final Set<Step> commonSteps = new LinkedHashSet<>();
 
-    /** The sets of literals that contradict each other, whatever the formula is. */
-    private final List<Refuted> lemmas = new ArrayList<>();
+    /** The sets of literals that are known to contradict each other. */
+    private final List<ConjunctionSolver.Refuted> lemmas = new ArrayList<>();
+
+    private final Map<IntSet, Bounds> worldsByActivePoints = new HashMap<>();
+    private Solution.@Nullable Witness witness;
+
+    /** {@code steps} end a case, provided that it has the current operands of {@code splits}. */
+    private record Refutation(List<Step> steps, Set<Node> splits) {}
 
     CaseSearch(Formula formula, Bounds bounds, Budget budget) {
+
+        this.bounds = bounds;
         this.budget = budget;
-        worlds = bounds.getWorlds();
-        root = bounds.new Node(formula, budget);
+        tree = new FormulaTree(formula, bounds, budget);
     }
 
     Solution findSolution() {
-        return switch (solveCase()) {
-            case Satisfied(IntList activePoints) -> new Solution.Witness(activePoints);
-            case Refuted refuted -> {
-                List<Step> steps = new ArrayList<>(commonSteps);
-                steps.addAll(refuted.steps());
-                yield new Solution.Proof(steps);
-            }
-        };
+        Refutation refutation = refuteCase(0);
+        if (refutation == null) {
+            return requireNonNull(witness);
+        }
+        List<Step> steps = new ArrayList<>(commonSteps);
+        steps.addAll(refutation.steps());
+        return new Solution.Proof(steps);
     }
 
-    /** The core of a refutation has only assumed literals. */
-    private Result solveCase() {
+    /** Returns null after it has found the {@link #witness}. */
+    private @Nullable Refutation refuteCase(int depth) {
+        Set<Node> splits = new HashSet<>();
         budget.requireSteps();
-        if (root.isRefuted(assumedAtoms)) {
-            Set<Literal> core = new HashSet<>();
-            root.collectSteps(commonSteps, core);
-            return new Refuted(core, List.of(new Step.Contradiction()));
+        if (tree.isRefuted()) {
+            tree.collectRefutation(commonSteps, splits);
+            return new Refutation(List.of(new Step.Contradiction()), splits);
         }
-        Set<Literal> implicant = root.selectImplicant();
-        for (Literal literal : implicant) {
-            if (implicant.contains(new Literal(literal.atom(), !literal.isPositive()))) {
-                return splitOn(literal.atom());
+        switch (solveLiterals(tree.getRequiredLiterals().keySet(), depth)) {
+            case ConjunctionSolver.Satisfied(IntList activePoints) -> {
+                Node violated = tree.findViolatedNode(worldsByActivePoints.computeIfAbsent(
+                        new IntOpenHashSet(activePoints), unused -> bounds.restrictToWorld(activePoints)));
+                if (violated == null) {
+                    witness = tree.createWitness(activePoints);
+                    return null;
+                }
+                // A violated literal is one that a newly expanded part requires.
+                return violated.getOperands().isEmpty() ? refuteCase(depth) : splitDisjunction(violated, depth);
+            }
+            case ConjunctionSolver.Refuted(Set<Literal> core, List<Step> steps) -> {
+                tree.getRequiredLiterals().forEach((literal, node) -> {
+                    if (core.contains(literal)) {
+                        node.collectPremises(commonSteps, splits);
+                    }
+                });
+                return new Refutation(steps, splits);
             }
         }
-        Result result = solveImplicant(implicant);
-        for (Literal literal : implicant) {
-            if (result instanceof Refuted refuted
-                    && refuted.core().contains(literal)
-                    && !assumedAtoms.containsKey(literal.atom())) {
-                return splitOn(literal.atom());
-            }
-        }
-        return result;
     }
 
-    private Result solveImplicant(Set<Literal> implicant) {
-        for (Refuted lemma : lemmas) {
-            if (implicant.containsAll(lemma.core())) {
-                budget.addSteps(lemma.steps().size());
+    private ConjunctionSolver.Result solveLiterals(Set<Literal> literals, int depth) {
+        budget.addSteps(literals.size() + lemmas.size());
+        for (ConjunctionSolver.Refuted lemma : lemmas) {
+            if (literals.containsAll(lemma.core())) {
+                budget.addSteps(Budget.STEPS_PER_FORMULA * lemma.steps().size());
                 return lemma;
             }
         }
-        Result result = new ConjunctionSolver(List.copyOf(implicant), budget)
-                .solveIn(worlds, assumedAtoms.size() + implicant.size());
-        if (result instanceof Refuted refuted) {
+        ConjunctionSolver.Result result =
+                new ConjunctionSolver(List.copyOf(literals), budget).solveIn(bounds.getWorlds(), depth);
+        if (result instanceof ConjunctionSolver.Refuted refuted) {
             lemmas.add(refuted);
         }
         return result;
     }
 
-    /** A refutation of one case that does not use {@code atom} replaces the split. */
-    private Result splitOn(Atom atom) {
-        Set<Literal> core = new HashSet<>();
-        List<Step> steps = new ArrayList<>(List.of(new Step.AtomSplit(atom)));
-        for (boolean value : new boolean[] {true, false}) {
-            assumedAtoms.put(atom, value);
-            Result result = solveCase();
-            assumedAtoms.remove(atom);
-            if (!(result instanceof Refuted refuted) || !refuted.core().contains(new Literal(atom, value))) {
-                return result;
+    /** A refutation of one case that does not rely on the split replaces it. */
+    private @Nullable Refutation splitDisjunction(Node disjunction, int depth) {
+        Budget.requireDepth(depth);
+        Refutation combined = new Refutation(
+                new ArrayList<>(List.of(new Step.DisjunctionSplit(disjunction.listOperandIndices()))), new HashSet<>());
+        for (Node operand : disjunction.getOperands()) {
+            disjunction.selectOperand(operand);
+            Refutation refutation = refuteCase(depth + 1);
+            disjunction.selectOperand(null);
+            if (refutation == null || !refutation.splits().contains(disjunction)) {
+                return refutation;
             }
-            core.addAll(refuted.core());
-            steps.addAll(refuted.steps());
+            combined.steps().addAll(refutation.steps());
+            combined.splits().addAll(refutation.splits());
         }
-        core.removeIf(literal -> literal.atom().equals(atom));
-        return new Refuted(core, steps);
+        combined.splits().remove(disjunction);
+        return combined;
     }
 }

@@ -1,34 +1,37 @@
 package io.interlock.core.prover;
 
 import static io.interlock.core.kernel.logic.Formula.not;
-import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.Claim;
 import io.interlock.core.kernel.Prover;
 import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.rules.ReasonCode;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The prover for one check. It keeps the result for each claim, from which a decision is explained and logged. */
 public final class ProofSearch implements Prover {
-    /** The steps for one claim in the first round. See journal/proofs.md. */
+    /** The steps for a result that cannot change the outcome. See journal/proofs.md. */
     private static final long SHORT_SEARCH_STEPS = 20_000;
 
     private final Workspace workspace;
-    private final long stepLimit;
+    private long stepLimit;
+    private final Predicate<ReasonCode> isLocked;
     private final Map<ClaimKey, Solution> solutions = new HashMap<>();
     private final Map<Facts, Bounds> boundsByFacts = new HashMap<>();
     private long remainingConflictSteps;
-    private boolean isSecondRound;
 
     private record ClaimKey(
             Claim.Kind kind, ReasonCode rule, @Nullable OutstandingCommand permit) {
@@ -39,6 +42,12 @@ public final class ProofSearch implements Prover {
 
     /** {@code stepLimit} applies to each rule of the command, and to all conflicts together. */
     public ProofSearch(Workspace workspace, long stepLimit) {
+        this(workspace, stepLimit, rule -> false);
+    }
+
+    /** Once a rule that {@code isLocked} is violated, the other results only add detail, and get short searches. */
+    public ProofSearch(Workspace workspace, long stepLimit, Predicate<ReasonCode> isLocked) {
+        this.isLocked = isLocked;
         this.workspace = workspace;
         this.stepLimit = stepLimit;
         remainingConflictSteps = stepLimit;
@@ -46,39 +55,53 @@ public final class ProofSearch implements Prover {
 
     @Override
     public List<Step> findProof(Claim claim) {
-        ClaimKey key = new ClaimKey(claim);
-        Solution solution = solutions.get(key);
-        if (solution == null || (solution instanceof Solution.Undecided && claim.kind() == Claim.Kind.NO_CONFLICT)) {
-            solution = switch (claim.kind()) {
-                case COMMAND_PASSES, NO_FURTHER_LOAD -> solveFormula(claim.formula(), claim.facts());
-                case INDEPENDENT_OF_UNKNOWNS, ALREADY_VIOLATED ->
-                    proveForSomePositions(not(claim.formula()), claim.facts());
-                case PERMIT_PASSES ->
-                    solveWithin(
-                            claim.formula(),
-                            claim.facts(),
-                            new Budget(workspace, Math.min(stepLimit, SHORT_SEARCH_STEPS)));
-                case NO_CONFLICT -> solveConflict(claim);
-            };
-            solutions.put(key, solution);
+        Solution solution = switch (claim.kind()) {
+            case COMMAND_PASSES, NO_FURTHER_LOAD ->
+                selectUnknownValues(claim, solveFormula(claim.formula(), claim.facts()));
+            case INDEPENDENT_OF_UNKNOWNS, ALREADY_VIOLATED ->
+                solveFormula(not(claim.formula()), claim.facts()) instanceof Solution.Witness witness
+                        ? proveForPositions(not(claim.formula()), claim.facts(), witness.activePoints())
+                        : new Solution.Undecided();
+            case PERMIT_PASSES ->
+                solveWithin(
+                        claim.formula(), claim.facts(), new Budget(workspace, Math.min(stepLimit, SHORT_SEARCH_STEPS)));
+            case PERMIT_STILL_PASSES, NO_CONFLICT -> selectUnknownValues(claim, solveConflict(claim));
+        };
+        solutions.put(new ClaimKey(claim), solution);
+        if (claim.kind() == Claim.Kind.COMMAND_PASSES
+                && solution instanceof Solution.Witness
+                && isLocked.test(claim.rule())) {
+            stepLimit = Math.min(stepLimit, SHORT_SEARCH_STEPS);
+            remainingConflictSteps = stepLimit;
         }
         return solution instanceof Solution.Proof(List<Step> steps) ? steps : List.of();
     }
 
-    /** One certain conflict suffices, so every permit gets a short search before any gets a long one. */
+    /** After an undecided conflict, the search continues for a certain one. */
     @Override
     public boolean endsSearch(Claim conflict) {
         return getSolution(conflict) instanceof Solution.Witness || remainingConflictSteps <= 0;
     }
 
-    /** Lets each undecided conflict use all remaining steps when the kernel asks again. */
-    public void startSecondRound() {
-        isSecondRound = true;
-    }
-
     /** Returns the result for a claim that the kernel has asked about. */
     public Solution getSolution(Claim claim) {
-        return requireNonNull(solutions.get(new ClaimKey(claim)));
+        return solutions.getOrDefault(new ClaimKey(claim), new Solution.Undecided());
+    }
+
+    /** For a claim that the kernel did not accept, returns whether no world is known that contradicts it. */
+    public boolean isUndecided(Claim claim) {
+        return !(getSolution(claim) instanceof Solution.Witness);
+    }
+
+    /** Returns the proofs of the command's own rules. */
+    public Map<ReasonCode, List<Step>> getCommandProofs() {
+        Map<ReasonCode, List<Step>> proofs = new EnumMap<>(ReasonCode.class);
+        solutions.forEach((key, solution) -> {
+            if (key.kind() == Claim.Kind.COMMAND_PASSES && solution instanceof Solution.Proof(List<Step> steps)) {
+                proofs.put(key.rule(), steps);
+            }
+        });
+        return proofs;
     }
 
     public Solution solveFormula(Formula formula, Facts facts) {
@@ -90,26 +113,56 @@ public final class ProofSearch implements Prover {
         return solveWithin(formula, facts, new Budget(workspace, SHORT_SEARCH_STEPS));
     }
 
+    /** Returns true only if, for some positions of the permitted devices, no unknown reading can make {@code formula} false. */
+    public boolean holdsForAllUnknowns(Formula formula, Facts facts) {
+        return solveBriefly(formula, facts) instanceof Solution.Witness witness
+                && proveForPositions(formula, facts, witness.activePoints()) instanceof Solution.Proof;
+    }
+
     /**
-     * Tries to prove that, for some positions of the permitted devices, {@code formula} holds whatever the unknown
-     * readings are. A witness has values of the unknown readings that avoid the formula.
+     * Tries to prove that, with the permitted devices as in the world of {@code activePoints}, {@code formula} holds
+     * whatever the unknown readings are. A witness has values of the unknown readings that avoid the formula.
      */
-    public Solution proveForSomePositions(Formula formula, Facts facts) {
-        if (!(solveFormula(formula, facts) instanceof Solution.Witness(IntList activePoints))) {
-            return new Solution.Undecided();
+    public Solution proveForPositions(Formula formula, Facts facts, IntList activePoints) {
+        return solveSelection(not(formula), facts, new Step.PermitPositions(new IntOpenHashSet(activePoints)));
+    }
+
+    /** Where a witness relies on unknown values that the proof may select, tries values that avoid it. */
+    private Solution selectUnknownValues(Claim claim, Solution solution) {
+        if (solution instanceof Solution.Witness witness
+                && witness.literals().stream()
+                        .anyMatch(literal -> literal.atom().frame().mode() == Mode.UNKNOWN_SELECTED)
+                && proveForPositions(claim.formula(), claim.facts(), witness.activePoints())
+                        instanceof Solution.Witness safe
+                && solveSelection(
+                                claim.formula(),
+                                claim.facts(),
+                                new Step.UnknownValues(new IntOpenHashSet(safe.activePoints())))
+                        instanceof Solution.Proof proof) {
+            return proof;
         }
-        Bounds bounds = new Bounds(WorldSet.ofPermitPositions(facts, activePoints), workspace);
-        Solution solution = solveWithin(not(formula), bounds, new Budget(workspace, stepLimit));
+        return solution;
+    }
+
+    private Solution solveSelection(Formula formula, Facts facts, Step.Selection selection) {
+        Solution solution = solveWithin(
+                formula,
+                new Bounds(WorldSet.ofSelection(facts, selection), workspace),
+                new Budget(
+                        workspace,
+                        SHORT_SEARCH_STEPS + facts.getModel().getNodes().size()));
         return solution instanceof Solution.Proof(List<Step> steps)
-                ? new Solution.Proof(Stream.concat(Stream.of(new Step.PermitPositions(activePoints)), steps.stream())
-                        .toList())
+                ? new Solution.Proof(
+                        Stream.concat(Stream.of(selection), steps.stream()).toList())
                 : solution;
     }
 
     private Solution solveConflict(Claim claim) {
         Budget budget = new Budget(
                 workspace,
-                isSecondRound ? remainingConflictSteps : Math.min(remainingConflictSteps, SHORT_SEARCH_STEPS));
+                claim.kind() == Claim.Kind.NO_CONFLICT
+                        ? remainingConflictSteps - remainingConflictSteps / 2
+                        : Math.min(remainingConflictSteps, SHORT_SEARCH_STEPS / 4));
         Solution solution = solveWithin(claim.formula(), claim.facts(), budget);
         remainingConflictSteps -= budget.getUsedSteps();
         return solution;
@@ -122,13 +175,7 @@ public final class ProofSearch implements Prover {
 
     private Solution solveWithin(Formula formula, Bounds bounds, Budget budget) {
         try {
-            budget.setReserve(true);
             return new CaseSearch(formula, bounds, budget).findSolution();
-        } catch (Budget.ExhaustedException e) {
-            budget.setReserve(false);
-        }
-        try {
-            return new PointSearch(formula, workspace, budget).findSolution(bounds.getWorlds(), 0);
         } catch (Budget.ExhaustedException e) {
             return new Solution.Undecided();
         }

@@ -1,13 +1,12 @@
 package io.interlock.core.prover;
 
 import io.interlock.core.kernel.logic.Traversal;
-import io.interlock.core.model.GridModel;
-import io.interlock.core.topology.SearchGuide;
+import io.interlock.core.kernel.network.NetworkState;
 
 /** The graph searches of one thread, whose arrays are as large as the model. Their visited nodes measure the work. */
 public record Workspace(Traversal traversal, PathFinder pathFinder) {
-    public Workspace(GridModel model, SearchGuide guide) {
-        this(new Traversal(model), new PathFinder(model, guide));
+    public Workspace(NetworkState state, SearchGuide guide) {
+        this(new Traversal(state.getModel()), new PathFinder(state, guide));
     }
 
     public long getStepCount() {

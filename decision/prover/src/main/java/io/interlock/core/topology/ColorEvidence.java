@@ -1,22 +1,34 @@
 package io.interlock.core.topology;
 
-/** The five reachability facts that determine the color of a node. */
-public interface ColorEvidence {
-    /** A source or live sensor is in the certain graph. */
-    boolean isEnergized(int node);
+/** A source of {@link ColorFact}s. */
+abstract class ColorEvidence {
+    abstract boolean hasFact(ColorFact fact, int node);
 
-    /** A source or live sensor is in the possible graph. */
-    boolean mayBeEnergized(int node);
+    /** Returns whether a source or live sensor is in the certain graph. */
+    public boolean isEnergized(int node) {
+        return hasFact(ColorFact.IS_ENERGIZED, node);
+    }
 
-    boolean isEarthed(int node);
+    /** Returns whether a source or live sensor is in the possible graph. */
+    public boolean mayBeEnergized(int node) {
+        return hasFact(ColorFact.MAY_BE_ENERGIZED, node);
+    }
 
-    boolean mayBeEarthed(int node);
+    public boolean isEarthed(int node) {
+        return hasFact(ColorFact.IS_EARTHED, node);
+    }
 
-    /** A sensor that is not known to be dead is in the possible graph. */
-    boolean mayReachLiveSensor(int node);
+    public boolean mayBeEarthed(int node) {
+        return hasFact(ColorFact.MAY_BE_EARTHED, node);
+    }
+
+    /** Returns whether a sensor that is not known to be dead is in the possible graph. */
+    public boolean mayReachLiveSensor(int node) {
+        return hasFact(ColorFact.MAY_REACH_LIVE_SENSOR, node);
+    }
 
     /** Applies the color table, and evaluates only the facts that it needs. */
-    default SectionColor deriveColor(int node) {
+    public SectionColor deriveColor(int node) {
         if (isEnergized(node)) {
             return new SectionColor(isEarthed(node) ? Color.UNDEFINED : Color.ENERGIZED, Certainty.CERTAIN);
         }

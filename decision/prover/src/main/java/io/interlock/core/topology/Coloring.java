@@ -1,40 +1,60 @@
 package io.interlock.core.topology;
 
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.model.GridModel;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The colors and islands of all sections at one state, for the display. Immutable. Checks do not use it. */
-public final class Coloring implements ColorEvidence {
+public final class Coloring extends ColorEvidence {
     public static final int NO_ISLAND = -1;
 
     private final GridModel model;
-    private final ComponentLabels certainVoltage;
-    private final ComponentLabels possibleVoltage;
-    private final ComponentLabels certainEarth;
-    private final ComponentLabels possibleEarth;
+    private final Map<ColorFact, Extent> extents = new EnumMap<>(ColorFact.class);
+    private final ComponentLabels certainComponents;
     private final int[] componentIslands;
-    private final int islandCount;
+    private int islandCount;
+
+    /** The components in which a fact holds. */
+    private record Extent(ComponentLabels labels, BitSet components) {}
 
     /** Colors the whole grid in linear time. */
-    public static Coloring colorGrid(TopologyState state) {
+    public static Coloring colorGrid(NetworkState state) {
         return new Coloring(state);
     }
 
-    private Coloring(TopologyState state) {
+    private Coloring(NetworkState state) {
         model = state.getModel();
-        certainVoltage = new ComponentLabels(state, View.CONDUCTING, Certainty.CERTAIN);
-        possibleVoltage = new ComponentLabels(state, View.CONDUCTING, Certainty.POSSIBLE);
-        certainEarth = new ComponentLabels(state, View.WITHOUT_TRANSFORMERS, Certainty.CERTAIN);
-        possibleEarth = new ComponentLabels(state, View.WITHOUT_TRANSFORMERS, Certainty.POSSIBLE);
-        componentIslands = new int[certainVoltage.getComponentCount()];
+        WorldSet worlds = new WorldSet(new Facts(state));
+        Map<Frame, ComponentLabels> labelsByFrame = new HashMap<>();
+        for (ColorFact fact : ColorFact.values()) {
+            Frame frame = fact.getFrame();
+            Extent extent = new Extent(
+                    labelsByFrame.computeIfAbsent(frame, key -> new ComponentLabels(state, key)), new BitSet());
+            for (int node = 0; node < model.getNodes().size(); node++) {
+                if (worlds.hasFeature(frame, node, fact.features, Truth.TRUE)) {
+                    extent.components().set(extent.labels().getLabel(node));
+                }
+            }
+            extents.put(fact, extent);
+        }
+        certainComponents = requireNonNull(labelsByFrame.get(ColorFact.IS_ENERGIZED.getFrame()));
+        componentIslands = new int[certainComponents.getComponentCount()];
         Arrays.fill(componentIslands, NO_ISLAND);
-        int count = 0;
         for (int node = 0; node < model.getNodes().size(); node++) {
-            if (isEnergized(node) && componentIslands[certainVoltage.getLabel(node)] == NO_ISLAND) {
-                componentIslands[certainVoltage.getLabel(node)] = count++;
+            if (isEnergized(node) && componentIslands[certainComponents.getLabel(node)] == NO_ISLAND) {
+                componentIslands[certainComponents.getLabel(node)] = islandCount++;
             }
         }
-        islandCount = count;
     }
 
     public SectionColor getColor(int section) {
@@ -44,7 +64,7 @@ public final class Coloring implements ColorEvidence {
     /** Returns the index of the certainly energized island of {@code section}, or {@link #NO_ISLAND}. */
     public int getIsland(int section) {
         return componentIslands[
-                certainVoltage.getLabel(model.getSectionNodes(section).getInt(0))];
+                certainComponents.getLabel(model.getSectionNodes(section).getInt(0))];
     }
 
     public int getIslandCount() {
@@ -52,27 +72,8 @@ public final class Coloring implements ColorEvidence {
     }
 
     @Override
-    public boolean isEnergized(int node) {
-        return certainVoltage.hasFeature(node, Features.VOLTAGE);
-    }
-
-    @Override
-    public boolean mayBeEnergized(int node) {
-        return possibleVoltage.hasFeature(node, Features.VOLTAGE);
-    }
-
-    @Override
-    public boolean isEarthed(int node) {
-        return certainEarth.hasFeature(node, Features.EARTH);
-    }
-
-    @Override
-    public boolean mayBeEarthed(int node) {
-        return possibleEarth.mayHaveFeature(node, Features.EARTH);
-    }
-
-    @Override
-    public boolean mayReachLiveSensor(int node) {
-        return possibleVoltage.mayHaveFeature(node, Features.LIVE_SENSOR);
+    boolean hasFact(ColorFact fact, int node) {
+        Extent extent = requireNonNull(extents.get(fact));
+        return extent.components().get(extent.labels().getLabel(node));
     }
 }

@@ -2,6 +2,7 @@ package io.interlock.core.api;
 
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.Action;
+import io.interlock.core.rules.PermitBasis;
 import io.interlock.core.rules.Reason;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param permitId the permit that was issued, or that a dispatch named
  * @param preemptedPermits the ids of the ISSUED permits that this opening voided
  * @param evaluatorVersion identifies the rules that were applied; null at format level 1, which does not log it
+ * @param basis why the command was permitted; null for a refusal, and at format level 1
  */
 public record Decision(
         String decisionId,
@@ -34,7 +36,8 @@ public record Decision(
         boolean synchronize,
         @Nullable String permitId,
         @SinceLevel(2) List<String> preemptedPermits,
-        @SinceLevel(value = 2, omittable = true) @Nullable Integer evaluatorVersion)
+        @SinceLevel(value = 2, omittable = true) @Nullable Integer evaluatorVersion,
+        @SinceLevel(value = 2, omittable = true) @Nullable PermitBasis basis)
         implements Resource {
     /** Returns this decision as the answer to a retry. */
     public Decision markReplayed() {
@@ -55,6 +58,7 @@ public record Decision(
                 synchronize,
                 permitId,
                 preemptedPermits,
-                evaluatorVersion);
+                evaluatorVersion,
+                basis);
     }
 }

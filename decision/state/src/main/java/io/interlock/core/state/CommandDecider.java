@@ -14,6 +14,8 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
+import io.interlock.core.format.FormatLevel;
+import io.interlock.core.kernel.Authorization;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
@@ -50,6 +52,7 @@ final class CommandDecider {
     private final Function<Command, List<Reason>> precondition;
     private final List<String> notes = new ArrayList<>();
     private final List<Permit> preemptedPermits = new ArrayList<>();
+    private Verdict.@Nullable Approval approval;
 
     /** Creates a decider for one decision. */
     CommandDecider(DecisionContext context) {
@@ -68,12 +71,13 @@ final class CommandDecider {
     WhatIfResult previewCommand(WhatIfRequest request) {
         Command command = resolveCommand(request.device(), request.action(), request.synchronize());
         RuleOverride override = findUsableOverride(request.overrideId(), command);
-        Verdict verdict = checker.checkCommand(command);
-        List<Reason> reasons = applyOverride(verdict, override == null ? List.of() : override.reasons());
+        List<Reason> overriddenReasons = override == null ? List.of() : override.reasons();
+        Verdict verdict = checker.checkCommand(command, overriddenReasons);
+        List<Reason> reasons = applyOverride(verdict, overriddenReasons);
         verdict.preemptions()
                 .forEach(preemption -> notes.add(
                         "It would preempt " + describePermit(context.requirePermit(preemption.permitId())) + "."));
-        Preview preview = checker.getRuleChecker().previewCommand(command);
+        Preview preview = checker.getEvaluator().previewCommand(command);
         return new WhatIfResult(
                 reasons.isEmpty() ? Outcome.PERMITTED : Outcome.REFUSED,
                 state.getVersion(),
@@ -93,7 +97,7 @@ final class CommandDecider {
                 MAX_COMMANDS_IN_FIELD_PER_DEVICE);
         RuleOverride override = findUsableOverride(request.overrideId(), command);
         List<Reason> overriddenReasons = override == null ? List.of() : override.reasons();
-        Verdict verdict = checker.checkCommand(command);
+        Verdict verdict = checker.checkCommand(command, overriddenReasons);
         List<Reason> reasons = applyOverride(verdict, overriddenReasons);
         reasons = Stream.concat(precondition.apply(command).stream(), reasons.stream())
                 .toList();
@@ -107,14 +111,25 @@ final class CommandDecider {
             notes.add("Override %s was requested by %s and approved by %s: %s"
                     .formatted(override.id(), override.requestedBy(), override.approvedBy(), override.justification()));
         }
-        preemptPermits(user, command, verdict);
-        Permit permit = new Permit(
+        Authorization authorization = acceptVerdict(user, verdict);
+        Permit permit = issuePermit(authorization, user, override);
+        PermitRecord record = request.dispatch()
+                ? dispatchPermit(authorization, permit)
+                : new PermitRecord(
+                        permit, checker.getEvaluator().findAffectedSections(command), overriddenReasons, null);
+        return createAnswer(user, request, command, reasons, record);
+    }
+
+    private Permit issuePermit(Authorization authorization, User user, @Nullable RuleOverride override) {
+        Command command = authorization.getCommand();
+        ModelDefinition.Switch device = model.getSwitch(command.device());
+        return new Permit(
                 context.createId(IdType.PERMIT),
                 PermitState.ISSUED,
                 context.createId(IdType.DECISION),
                 user.name(),
-                station,
-                request.device(),
+                device.station(),
+                device.id(),
                 command.action(),
                 command.synchronize(),
                 override == null ? null : override.id(),
@@ -124,10 +139,6 @@ final class CommandDecider {
                 "",
                 List.of(),
                 null);
-        PermitRecord record = request.dispatch()
-                ? dispatchPermit(permit, command)
-                : new PermitRecord(permit, verdict.affectedSections(), overriddenReasons, null);
-        return createAnswer(user, request, command, reasons, record);
     }
 
     EntryContent.Answer decideDispatch(User user, Request.Dispatch request) {
@@ -148,17 +159,15 @@ final class CommandDecider {
             return createAnswer(user, request, command, List.of(explainState(permit)), null);
         }
         List<Reason> reasons = new ArrayList<>(checkSectionVersions(tracked.record(), command));
-        Verdict verdict = checker.recheckPermit(permit);
+        Verdict verdict = checker.recheckPermit(permit, tracked.record().overriddenReasons());
         reasons.addAll(applyOverride(verdict, tracked.record().overriddenReasons()));
         reasons.addAll(precondition.apply(command));
         if (reasons.isEmpty()) {
             reasons.addAll(checkDeliverability(command));
         }
-        if (reasons.isEmpty()) {
-            preemptPermits(user, command, verdict);
-        }
+
         PermitRecord record = reasons.isEmpty()
-                ? dispatchPermit(permit, command)
+                ? dispatchPermit(acceptVerdict(user, verdict), permit)
                 : new PermitRecord(
                         permit.withState(PermitState.VOIDED, reasons.getFirst().message()),
                         SectionSet.EMPTY,
@@ -202,15 +211,11 @@ final class CommandDecider {
 
     /** Returns no reason if {@code overriddenReasons} cover the whole verdict, and otherwise all of its reasons. */
     private List<Reason> applyOverride(Verdict verdict, List<Reason> overriddenReasons) {
-        for (String sensor : verdict.ignoredSensors()) {
-            notes.add("The " + model.describePoint(model.getPoints().requireIndex(sensor))
-                    + " is out of service and was ignored.");
-        }
         notes.addAll(verdict.notes());
         if (overriddenReasons.isEmpty()) {
             return verdict.reasons();
         }
-        if (verdict.reasons().stream().allMatch(reason -> OverrideDecider.isCovered(reason, overriddenReasons))) {
+        if (verdict.approval() != null) {
             verdict.reasons().forEach(reason -> notes.add("Overridden " + reason.code() + ": " + reason.message()));
             return List.of();
         }
@@ -218,7 +223,10 @@ final class CommandDecider {
         return verdict.reasons();
     }
 
-    private void preemptPermits(User user, Command opening, Verdict verdict) {
+    /** Voids the permits that {@code verdict} preempts, which is the condition of the returned authorization. */
+    private Authorization acceptVerdict(User user, Verdict verdict) {
+        approval = requireNonNull(verdict.approval(), "the kernel has not authorized the command");
+        Command opening = approval.authorization().getCommand();
         Permit.Preemption cause = new Permit.Preemption(
                 user.name(), model.getPoints().getId(opening.device()), context.createId(IdType.DECISION));
         for (Verdict.Preemption preemption : verdict.preemptions()) {
@@ -233,6 +241,7 @@ final class CommandDecider {
                                     user.name(), model.describePoint(opening.device()), cause.decisionId(), effect)));
             notes.add("It preempts " + describePermit(permit) + ".");
         }
+        return approval.authorization();
     }
 
     private String describePermit(Permit permit) {
@@ -267,7 +276,8 @@ final class CommandDecider {
      * Fixes the deadline on the station's clock by extrapolating from the newest watermark, however old. A silent or
      * lagging station therefore still accepts an emergency opening that reaches it in time.
      */
-    private PermitRecord dispatchPermit(Permit permit, Command command) {
+    private PermitRecord dispatchPermit(Authorization authorization, Permit permit) {
+        Command command = authorization.getCommand();
         StationStream stream = getStream(command);
         long deadlineBoundMs = stream.getDeadlineErrorMs(context.logTimeMs()) + Delivery.WINDOW_MS;
         long deadlineMs = requireNonNull(stream.watermark()).stationClockMs()
@@ -336,6 +346,7 @@ final class CommandDecider {
             outcome = permit.state() == PermitState.ISSUED ? Outcome.PERMITTED : Outcome.DISPATCHED;
             permitId = permit.id();
         }
+        Verdict.Approval logged = state.getFormatLevel() > FormatLevel.OLDEST ? approval : null;
         Decision decision = new Decision(
                 context.createId(IdType.DECISION),
                 outcome,
@@ -353,8 +364,12 @@ final class CommandDecider {
                 target.synchronize(),
                 permitId,
                 preemptedPermits.stream().map(Permit::id).toList(),
-                SafetyChecker.EVALUATOR_VERSION);
+                SafetyChecker.EVALUATOR_VERSION,
+                logged == null ? null : checker.getEvaluator().explainApproval(logged));
         return new EntryContent.Answer(
-                new Receipt(new Submission(user.name(), request), decision), record, List.copyOf(preemptedPermits));
+                new Receipt(new Submission(user.name(), request), decision),
+                record,
+                List.copyOf(preemptedPermits),
+                logged == null ? null : checker.encodeProof(logged));
     }
 }

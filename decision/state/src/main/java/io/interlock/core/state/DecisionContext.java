@@ -3,14 +3,25 @@ package io.interlock.core.state;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.User;
+import io.interlock.core.state.log.EncodedProof;
 import io.interlock.core.state.table.NetworkTables;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The inputs of one decision, and the checks that all kinds of request share. No timer is due at {@code logTimeMs}. */
-record DecisionContext(InterlockState state, ArchiveLookup archive, long logTimeMs, long wallTimeMs) {
+record DecisionContext(
+        InterlockState state,
+        ArchiveLookup archive,
+        long logTimeMs,
+        long wallTimeMs,
+        @Nullable EncodedProof loggedProof) {
     static final int MAX_NAME_LENGTH = 256;
     static final int MAX_TEXT_LENGTH = 2_000;
+
+    DecisionContext(InterlockState state, ArchiveLookup archive, long logTimeMs, long wallTimeMs) {
+        this(state, archive, logTimeMs, wallTimeMs, null);
+    }
 
     static void validateText(String field, String value, int maxLength) {
         if (value.isBlank()) {
@@ -73,7 +84,7 @@ record DecisionContext(InterlockState state, ArchiveLookup archive, long logTime
     }
 
     SafetyChecker createChecker() {
-        return new SafetyChecker(getTables(), state.getTopology(), state.getRuleModes(), logTimeMs);
+        return new SafetyChecker(getTables(), state.getTopology(), state.getRuleModes(), logTimeMs, loggedProof);
     }
 
     /** Returns the current value of an outstanding or ended permit. */

@@ -3,24 +3,30 @@ package io.interlock.core.state;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.rules.Reason;
+import io.interlock.core.state.log.EncodedProof;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.topology.SectionSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides logged commands and dispatches again, for followers and the offline audit. It compares what has an effect,
+ * Decides logged commands and dispatches again, for followers and the offline audit. For a permit, the kernel checks the
+ * logged proof. It compares what has an effect,
  * not message texts, which may differ between software versions.
  */
 public final class DecisionVerifier {
@@ -32,8 +38,14 @@ public final class DecisionVerifier {
             Set<ReasonCode> reasons,
             @Nullable Permit permit,
             @Nullable SectionSet affectedSections,
-            PermitRecord.@Nullable Delivery delivery,
-            List<String> preemptedPermits) {}
+            PermitRecord.@Nullable Delivery delivery) {
+        boolean isPlainRefusal(long expectedVersion) {
+            return outcome == Outcome.REFUSED
+                    && networkVersion == expectedVersion
+                    && delivery == null
+                    && (permit == null || permit.state() == PermitState.VOIDED);
+        }
+    }
 
     /**
      * Returns how the decision in {@code entry} differs from one made now on {@code predecessor}, the state before the
@@ -64,13 +76,32 @@ public final class DecisionVerifier {
         if (!canReplayDecision(predecessor, decision)) {
             return null;
         }
+        EncodedProof proof = decision.outcome() == Outcome.REFUSED
+                ? null
+                : Objects.requireNonNullElse(logged.proof(), new EncodedProof(new byte[0]));
         try {
             DecisionContext context =
-                    new DecisionContext(predecessor, ArchiveLookup.EMPTY, entry.logTimeMs(), entry.wallTimeMs());
+                    new DecisionContext(predecessor, ArchiveLookup.EMPTY, entry.logTimeMs(), entry.wallTimeMs(), proof);
             EntryContent.Answer replayed = RequestRouter.answerRequest(context, submission);
             Summary expected = summarizeAnswer(replayed);
             Summary actual = summarizeAnswer(logged);
-            return expected.equals(actual) ? null : subject + " is " + actual + ", expected " + expected;
+            if (proof != null && expected.outcome() == Outcome.REFUSED) {
+                return subject + " is " + decision.outcome() + ", but has no valid proof for " + expected.reasons();
+            }
+            // A search that reaches its work limit may refuse, preempt or omit a further reason, and its work depends
+            // on the caches of a replica.
+            boolean agrees = expected.equals(actual)
+                    ? listPreemptedIds(logged).containsAll(listPreemptedIds(replayed))
+                    : actual.isPlainRefusal(expected.networkVersion())
+                            && (isUndecided(logged)
+                                    || isUndecided(replayed)
+                                    || (isLocked(logged)
+                                            && isLocked(replayed)
+                                            && !Collections.disjoint(actual.reasons(), expected.reasons())));
+            return agrees
+                    ? null
+                    : "%s is %s and preempts %s, expected %s and %s"
+                            .formatted(subject, actual, listPreemptedIds(logged), expected, listPreemptedIds(replayed));
         } catch (RejectedException e) {
             return subject + " should have been rejected: " + e.getMessage();
         }
@@ -92,7 +123,19 @@ public final class DecisionVerifier {
                 decision.reasons().stream().map(Reason::code).collect(Collectors.toCollection(TreeSet::new)),
                 decision.permit(),
                 record == null ? null : record.affectedSections(),
-                record == null ? null : record.delivery(),
-                answer.preempted().stream().map(Permit::id).toList());
+                record == null ? null : record.delivery());
+    }
+
+    private static List<String> listPreemptedIds(EntryContent.Answer answer) {
+        return answer.preempted().stream().map(Permit::id).toList();
+    }
+
+    private static boolean isUndecided(EntryContent.Answer answer) {
+        return ((Decision) answer.receipt().reply()).reasons().stream().anyMatch(Reason::undecided);
+    }
+
+    private static boolean isLocked(EntryContent.Answer answer) {
+        return ((Decision) answer.receipt().reply())
+                .reasons().stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED);
     }
 }

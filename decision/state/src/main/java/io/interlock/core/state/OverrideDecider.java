@@ -8,7 +8,6 @@ import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.User;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.rules.Reason;
-import java.util.HashSet;
 import java.util.List;
 
 /** Decides the request and the approval of an override. */
@@ -19,14 +18,6 @@ final class OverrideDecider {
 
     OverrideDecider(DecisionContext context) {
         this.context = context;
-    }
-
-    /** Returns whether {@code reason} is one of {@code overriddenReasons}, with no further load. */
-    static boolean isCovered(Reason reason, List<Reason> overriddenReasons) {
-        return reason.allowsOverride()
-                && overriddenReasons.stream()
-                        .anyMatch(overridden -> overridden.code() == reason.code()
-                                && new HashSet<>(overridden.loads()).containsAll(reason.loads()));
     }
 
     RuleOverride requestOverride(User user, Request.RequestOverride request) {

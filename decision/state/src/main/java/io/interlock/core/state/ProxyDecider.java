@@ -52,7 +52,8 @@ final class ProxyDecider {
                 new Receipt(
                         new Submission(user.name(), request), answer.receipt().reply()),
                 record == null ? null : record.withDeadline(request.deadlineStationClockMs()),
-                answer.preempted());
+                answer.preempted(),
+                answer.proof());
     }
 
     /** Returns the latest approved override of a refusal of the same command by the same account. */

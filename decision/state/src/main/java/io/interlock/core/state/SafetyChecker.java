@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Tag;
+import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.rules.ReasonCode;
@@ -13,11 +14,13 @@ import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.rules.CommandChecker;
+import io.interlock.core.prover.ProofCodec;
+import io.interlock.core.rules.CommandEvaluator;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.Remedies;
 import io.interlock.core.rules.Verdict;
 import io.interlock.core.rules.Verdict.Preemption;
+import io.interlock.core.state.log.EncodedProof;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.TrackedPermit;
@@ -26,8 +29,9 @@ import io.interlock.core.topology.TopologyState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Checks a command against the rules, the outstanding permits and the safety tags. */
+/** Connects the {@link CommandEvaluator} to the tables of the state: ages, tags, section versions and permits. */
 public final class SafetyChecker {
     /** Logged with each decision. It must increase with each release in which any verdict can differ. */
     public static final int EVALUATOR_VERSION = 2;
@@ -35,13 +39,21 @@ public final class SafetyChecker {
     private final NetworkTables tables;
     private final GridModel model;
     private final long logTimeMs;
-    private final CommandChecker rules;
+    private final CommandEvaluator evaluator;
+    private final @Nullable EncodedProof loggedProof;
 
-    SafetyChecker(NetworkTables tables, TopologyState topology, RuleModes modes, long logTimeMs) {
+    /** Unless {@code loggedProof} is null, it replaces the search for the proofs of a command's own rules. */
+    SafetyChecker(
+            NetworkTables tables,
+            TopologyState topology,
+            RuleModes modes,
+            long logTimeMs,
+            @Nullable EncodedProof loggedProof) {
+        this.loggedProof = loggedProof;
         this.tables = tables;
         this.model = topology.getModel();
         this.logTimeMs = logTimeMs;
-        rules = new CommandChecker(
+        evaluator = new CommandEvaluator(
                 topology,
                 modes,
                 point -> tables.stations()
@@ -66,6 +78,10 @@ public final class SafetyChecker {
     }
 
     public Verdict checkCommand(Command command) {
+        return checkCommand(command, List.of());
+    }
+
+    Verdict checkCommand(Command command, List<Reason> overriddenReasons) {
         for (OutstandingCommand reservation : tables.grid().getTopology().getOutstanding(command.device())) {
             TrackedPermit tracked = getPermit(reservation.permitId());
             // A permit that can no longer be dispatched must not delay an opening.
@@ -75,25 +91,25 @@ public final class SafetyChecker {
                     && findChangedSection(tracked.record()) != IdIndex.ABSENT) {
                 return completeVerdict(
                         command,
-                        rules.recheckPermit(command, reservation.permitId()),
-                        List.of(new Preemption(reservation.permitId(), ReasonCode.SECTION_CHANGED)));
+                        evaluateCommand(command, reservation.permitId(), overriddenReasons),
+                        List.of(new Preemption(reservation.permitId(), ReasonCode.SECTION_CHANGED, false)));
             }
         }
-        return completeVerdict(command, rules.checkCommand(command), List.of());
+        return completeVerdict(command, evaluateCommand(command, null, overriddenReasons), List.of());
     }
 
-    Verdict recheckPermit(Permit permit) {
+    Verdict recheckPermit(Permit permit, List<Reason> overriddenReasons) {
         Command command = tables.permits().getCommand(permit);
-        return completeVerdict(command, rules.recheckPermit(command, permit.id()), List.of());
+        return completeVerdict(command, evaluateCommand(command, permit.id(), overriddenReasons), List.of());
     }
 
-    CommandChecker getRuleChecker() {
-        return rules;
+    CommandEvaluator getEvaluator() {
+        return evaluator;
     }
 
     /** Returns the reasons against applying a portable earth at {@code node}. */
     public List<Reason> checkPortableEarth(int node) {
-        return rules.checkPortableEarth(node).stream()
+        return evaluator.checkPortableEarth(node).stream()
                 // No switching can clear EARTH_BOUNDARY_LOAD, and a tag has no override.
                 .filter(reason -> reason.mode() == RuleMode.LOCKED || reason.code() != ReasonCode.EARTH_BOUNDARY_LOAD)
                 .toList();
@@ -106,6 +122,19 @@ public final class SafetyChecker {
                         > record.permit().networkVersion())
                 .findFirst()
                 .orElse(IdIndex.ABSENT);
+    }
+
+    EncodedProof encodeProof(Verdict.Approval approval) {
+        return new EncodedProof(ProofCodec.encodeProofs(
+                model, Movement.of(model, approval.authorization().getCommand()), approval.proofs()));
+    }
+
+    private Verdict evaluateCommand(Command command, @Nullable String permitId, List<Reason> overriddenReasons) {
+        return (loggedProof == null
+                        ? evaluator
+                        : evaluator.withLoggedProofs(
+                                ProofCodec.decodeProofs(model, Movement.of(model, command), loggedProof.bytes())))
+                .checkCommand(command, permitId, overriddenReasons);
     }
 
     private Verdict completeVerdict(Command command, Verdict verdict, List<Preemption> ownDevicePreemptions) {
@@ -125,8 +154,7 @@ public final class SafetyChecker {
         }
         return new Verdict(
                 List.copyOf(reasons),
-                verdict.affectedSections(),
-                verdict.ignoredSensors(),
+                reasons.size() == verdict.reasons().size() ? verdict.approval() : null,
                 preemptions,
                 verdict.notes());
     }

@@ -124,7 +124,7 @@ final class TagDecider {
     }
 
     private List<String> findHoldObstacles(SafetyChecker checker, int section) {
-        OutstandingCommand violator = checker.getRuleChecker().findHoldViolator(section);
+        OutstandingCommand violator = checker.getEvaluator().findHoldViolator(section);
         if (violator != null) {
             return List.of(describePermit(context.requirePermit(violator.permitId()), HOLD_VIOLATION));
         }
@@ -134,7 +134,7 @@ final class TagDecider {
                 .mapToInt(model.getPoints()::requireIndex)
                 .filter(device -> model.isSwitch(device)
                         && Stream.of(Action.values())
-                                .anyMatch(action -> checker.getRuleChecker()
+                                .anyMatch(action -> checker.getEvaluator()
                                         .violatesHold(new Command(device, action, false), section)))
                 .mapToObj(device ->
                         "A command pending on " + model.describePoint(device) + " may still " + HOLD_VIOLATION + ".")

@@ -92,7 +92,8 @@ class LogValidityTest {
                 false,
                 null,
                 List.of(),
-                evaluatorVersion);
+                evaluatorVersion,
+                null);
         EntryContent answer = new EntryContent.Answer(new Receipt(receipt.submission(), refusal), null);
         return DecisionVerifier.findMismatch(
                 predecessor,

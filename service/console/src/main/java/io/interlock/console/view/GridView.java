@@ -60,7 +60,9 @@ public final class GridView {
         coloring = Coloring.colorGrid(topology);
         links = state.getStationLinks();
         tags = state.getTags();
-        topology.forEachUncertainPoint(point -> lastKnownByPoint.computeIfAbsent(point, state::findLastKnownValue));
+        IntStream.range(0, topology.getModel().getPoints().size())
+                .filter(point -> topology.getReading(point).isUnknown())
+                .forEach(point -> lastKnownByPoint.computeIfAbsent(point, state::findLastKnownValue));
         List<Permit> permits = state.getOutstandingPermits();
         permitsByStation = permits.stream().collect(Collectors.groupingBy(Permit::station));
         inDoubtCount = permits.stream()

@@ -50,6 +50,7 @@ public final class SampleDecision {
                 false,
                 null,
                 List.of(),
+                null,
                 null);
     }
 }

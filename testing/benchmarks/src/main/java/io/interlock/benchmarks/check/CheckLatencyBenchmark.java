@@ -4,7 +4,7 @@ import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.rules.CommandChecker;
+import io.interlock.core.rules.CommandEvaluator;
 import io.interlock.core.rules.ReadingAges;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.Verdict;
@@ -36,9 +36,6 @@ public final class CheckLatencyBenchmark implements Runnable {
     @Option(names = "--commands", description = "Measured commands, after as many for warm-up.")
     int commandCount = 50_000;
 
-    @Option(names = "--step-budget")
-    long stepBudget = CommandChecker.DEFAULT_STEP_BUDGET;
-
     @Option(names = "--seed")
     long seed = 1;
 
@@ -63,7 +60,7 @@ public final class CheckLatencyBenchmark implements Runnable {
     private final class Measurement {
         private final GridModel model;
         private final CommandTraffic traffic;
-        private final CommandChecker checker;
+        private final CommandEvaluator checker;
         private final Histogram latenciesNs = new Histogram(3);
         private final Map<String, Histogram> latenciesNsByKind = new TreeMap<>();
         private int permittedCount;
@@ -72,7 +69,7 @@ public final class CheckLatencyBenchmark implements Runnable {
         Measurement(GridModel model, GridCondition condition, long trafficSeed) {
             this.model = model;
             traffic = new CommandTraffic(model, condition, permitCount, trafficSeed);
-            checker = new CommandChecker(traffic.getState(), RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE, stepBudget);
+            checker = new CommandEvaluator(traffic.getState(), RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
         }
 
         void runCommands() {
@@ -83,7 +80,7 @@ public final class CheckLatencyBenchmark implements Runnable {
 
         private Verdict measureCheck(Command command) {
             long startNs = System.nanoTime();
-            Verdict verdict = checker.checkCommand(command);
+            Verdict verdict = Grids.decideCommand(checker, model, command, null);
             long latencyNs = System.nanoTime() - startNs;
             List<Reason> reasons = verdict.reasons();
             // A refusal for the device's own position or reservation runs no rule, and would lower the percentiles.

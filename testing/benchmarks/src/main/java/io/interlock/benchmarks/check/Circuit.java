@@ -1,15 +1,14 @@
 package io.interlock.benchmarks.check;
 
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.topology.PointState;
 import io.interlock.core.topology.TopologyState;
-import io.interlock.core.topology.View;
-import io.interlock.core.topology.search.NodeSearch;
-import io.interlock.core.topology.search.WhatIf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
@@ -18,12 +17,8 @@ import java.util.stream.IntStream;
 record Circuit(IntList breakers, IntList disconnectors, IntList earthingSwitches) {
     static Circuit findCircuit(TopologyState state, int node) {
         GridModel model = state.getModel();
-        IntList zone = NodeSearch.inView(
-                        new WhatIf(state, IdIndex.ABSENT),
-                        View.WITHOUT_BREAKERS,
-                        point -> PointState.of(state.getReading(point).isActive()),
-                        IntList.of(node))
-                .listNodes();
+        IntList zone = state.listRegion(
+                Frame.CONDUCTING.withView(View.WITHOUT_BREAKERS).withMode(Mode.UNKNOWN_INACTIVE), node, Feature.NONE);
         IntList breakers = listClosedSwitches(state, zone.intStream(), SwitchKind.BREAKER);
         IntStream breakerTerminals =
                 breakers.intStream().flatMap(breaker -> IntStream.of(model.getNode1(breaker), model.getNode2(breaker)));

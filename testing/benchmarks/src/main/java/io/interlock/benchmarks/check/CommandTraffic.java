@@ -1,20 +1,23 @@
 package io.interlock.benchmarks.check;
 
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.rules.CommandChecker;
+import io.interlock.core.rules.CommandEvaluator;
 import io.interlock.core.rules.ReadingAges;
 import io.interlock.core.rules.Verdict;
-import io.interlock.core.topology.Features;
-import io.interlock.core.topology.Overlay;
-import io.interlock.core.topology.PointState;
+import io.interlock.core.topology.CommandEffect;
+import io.interlock.core.topology.SectionSet;
 import io.interlock.core.topology.TopologyState;
-import io.interlock.core.topology.View;
-import io.interlock.core.topology.search.WhatIf;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -60,7 +63,7 @@ public final class CommandTraffic {
         state = Grids.createNormalState(model);
         random = new Random(seed);
         devices = new SkewedDevices(model, random);
-        CommandChecker checker = new CommandChecker(state, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
+        CommandEvaluator checker = new CommandEvaluator(state, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
         for (int count = 0; count < standingPermitCount; ) {
             Command command = Grids.createToggle(state, random.nextInt(model.getSwitchCount()));
             if (checker.checkCommand(command).reasons().isEmpty()) {
@@ -97,11 +100,12 @@ public final class CommandTraffic {
                 Grids.createToggle(state, isRestoring ? operator.stepsToUndo.pop() : operator.remainingSteps.pop());
         Verdict verdict = check.apply(command);
         if (verdict.reasons().isEmpty()) {
+            SectionSet affected = new CommandEffect(state, command).getAffectedSections();
             issuePermit(command);
             if (isSaturated && !model.getSwitchKind(command.device()).isLoadBreaking()) {
                 state.setReading(command.device(), Reading.INTERMEDIATE);
             }
-            operator.completion = () -> completeCommand(command, verdict);
+            operator.completion = () -> completeCommand(command, affected);
             if (!isRestoring) {
                 operator.stepsToUndo.push(command.device());
             }
@@ -116,7 +120,7 @@ public final class CommandTraffic {
     private void planOutage(Operator operator) {
         int device = devices.drawDevice();
         int node = Math.max(model.getNode1(device), random.nextBoolean() ? model.getNode2(device) : 0);
-        if ((state.getNodeFeatures(node) & Features.BRANCH) != 0) {
+        if ((new Facts(state).getFeatureIndex().getFixedFeatures(node) & Feature.BRANCH) != 0) {
             Circuit circuit = Circuit.findCircuit(state, node);
             if (circuit.breakers().size() <= MAX_CIRCUIT_BREAKERS) {
                 Stream.of(circuit.breakers(), circuit.disconnectors(), circuit.earthingSwitches())
@@ -133,11 +137,11 @@ public final class CommandTraffic {
         }
     }
 
-    private void completeCommand(Command command, Verdict verdict) {
+    private void completeCommand(Command command, SectionSet affected) {
         state.setReading(command.device(), command.isClose() ? Reading.CLOSED : Reading.OPEN);
         state.removeOutstanding(command.device(), "P" + command.device());
-        Overlay readings = point -> PointState.of(state.getReading(point) != Reading.OPEN);
-        for (int section : verdict.affectedSections().toArray()) {
+        WorldSet worlds = new WorldSet(new Facts(state));
+        for (int section : affected.toArray()) {
             model.getSectionNodes(section)
                     .intStream()
                     .flatMap(node -> model.getShuntPoints(node).intStream())
@@ -145,9 +149,19 @@ public final class CommandTraffic {
                             !model.isSwitch(point) && !state.getReading(point).isUnknown())
                     .forEach(sensor -> state.setReading(
                             sensor,
-                            new WhatIf(state, IdIndex.ABSENT)
-                                            .getGraph(View.CONDUCTING)
-                                            .reachesFeature(readings, model.getNode1(sensor), Features.SOURCE)
+                            state.getWorkspace()
+                                            .pathFinder()
+                                            .findPath(
+                                                    worlds,
+                                                    new Atom(
+                                                            Frame.CONDUCTING,
+                                                            model.getNode1(sensor),
+                                                            Feature.SOURCE,
+                                                            IdIndex.ABSENT,
+                                                            null),
+                                                    Truth.UNCERTAIN,
+                                                    Long.MAX_VALUE)
+                                            .isFound()
                                     ? Reading.LIVE
                                     : Reading.DEAD));
         }

@@ -1,15 +1,25 @@
 package io.interlock.benchmarks.check;
 
 import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
-import io.interlock.core.topology.Coloring;
+import io.interlock.core.prover.ProofCodec;
+import io.interlock.core.rules.CommandEvaluator;
+import io.interlock.core.rules.Verdict;
+import io.interlock.core.topology.ComponentLabels;
+import io.interlock.core.topology.SectionSet;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.protocol.codec.ModelFiles;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Loads the grids that benchmarks run on. */
 public final class Grids {
@@ -41,15 +51,32 @@ public final class Grids {
         return new Command(device, state.getReading(device) == Reading.OPEN ? Action.CLOSE : Action.OPEN, false);
     }
 
+    /** Does all that the evaluator does for a request: a new command, or the dispatch of {@code permitId}. */
+    static Verdict decideCommand(
+            CommandEvaluator evaluator, GridModel model, Command command, @Nullable String permitId) {
+        Verdict verdict = evaluator.checkCommand(command, permitId, List.of());
+        if (verdict.approval() != null) {
+            var unused = List.of(
+                    evaluator.explainApproval(verdict.approval()),
+                    ProofCodec.encodeProofs(
+                            model,
+                            Movement.of(model, command),
+                            verdict.approval().proofs()),
+                    permitId == null ? evaluator.findAffectedSections(command) : SectionSet.EMPTY);
+        }
+        return verdict;
+    }
+
     /** Makes each sensor read what the switch positions imply. */
     static void updateSensors(TopologyState state) {
         GridModel model = state.getModel();
+        ComponentLabels labels = new ComponentLabels(state, Frame.CONDUCTING);
+        IntSet suppliedLabels = IntOpenHashSet.toSet(model.getDefinition().sources().stream()
+                .mapToInt(source -> labels.getLabel(model.getNodes().requireIndex(source.node()))));
         for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
-            state.setReading(sensor, Reading.DEAD);
-        }
-        Coloring coloring = Coloring.colorGrid(state);
-        for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
-            state.setReading(sensor, coloring.isEnergized(model.getNode1(sensor)) ? Reading.LIVE : Reading.DEAD);
+            state.setReading(
+                    sensor,
+                    suppliedLabels.contains(labels.getLabel(model.getNode1(sensor))) ? Reading.LIVE : Reading.DEAD);
         }
     }
 }

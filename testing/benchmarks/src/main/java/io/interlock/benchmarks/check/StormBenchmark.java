@@ -5,10 +5,11 @@ import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.rules.CommandChecker;
+import io.interlock.core.rules.CommandEvaluator;
 import io.interlock.core.rules.ReadingAges;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.Verdict;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
@@ -40,6 +41,11 @@ public final class StormBenchmark implements Runnable {
     @Option(names = "--seeds", split = ",")
     List<Long> seeds = List.of(1L);
 
+    @Option(
+            names = "--cpu-time",
+            description = "Measure the CPU time of the thread, which other processes do not extend.")
+    boolean measuresCpuTime;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new StormBenchmark()).execute(arguments));
     }
@@ -65,6 +71,10 @@ public final class StormBenchmark implements Runnable {
         }
     }
 
+    private long readClockNs() {
+        return measuresCpuTime ? ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() : System.nanoTime();
+    }
+
     private final class Measurement {
         private final GridModel model;
         private final Histogram latenciesNs = new Histogram(3);
@@ -82,10 +92,9 @@ public final class StormBenchmark implements Runnable {
 
         void runStorm(int silentPercent, int permitCount, int holdCount, long seed) {
             StormTraffic traffic = new StormTraffic(model, silentPercent, permitCount, holdCount, seed);
-            CommandChecker checker =
-                    new CommandChecker(traffic.getState(), RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
-            StormTraffic.Check check = (command, permitId) ->
-                    permitId == null ? checker.checkCommand(command) : checker.recheckPermit(command, permitId);
+            CommandEvaluator checker =
+                    new CommandEvaluator(traffic.getState(), RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
+            StormTraffic.Check check = (command, permitId) -> Grids.decideCommand(checker, model, command, permitId);
             while (traffic.getPermitCount() < permitCount) {
                 traffic.runRequest(check);
             }
@@ -98,15 +107,18 @@ public final class StormBenchmark implements Runnable {
         }
 
         private Verdict measureCheck(StormTraffic.Check check, Command command, @Nullable String permitId) {
-            long startNs = System.nanoTime();
+            long startNs = readClockNs();
             Verdict verdict = check.decideRequest(command, permitId);
-            long latencyNs = System.nanoTime() - startNs;
+            long latencyNs = readClockNs() - startNs;
             latenciesNs.recordValue(latencyNs);
             slowCount += latencyNs > 5_000_000 ? 1 : 0;
             List<Reason> reasons = verdict.reasons();
             if (reasons.isEmpty()) {
                 permittedCount++;
                 dispatchCount += verdict.preemptions().size();
+                needlesslyVoidedCount += (int) verdict.preemptions().stream()
+                        .filter(Verdict.Preemption::undecided)
+                        .count();
             } else if (reasons.stream().allMatch(Reason::undecided)) {
                 unprovenCount++;
                 needlesslyVoidedCount += permitId == null ? 0 : 1;

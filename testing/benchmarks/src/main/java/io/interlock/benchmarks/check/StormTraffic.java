@@ -129,7 +129,7 @@ final class StormTraffic {
             boolean isReclosing = kind < 4 && attempt < 100;
             int device = isReclosing ? trippedBreakers[random.nextInt(trippedBreakers.length)] : devices.drawDevice();
             Reading reading = state.getReading(device);
-            boolean isSuitable = kind == 4 || kind == 5
+            boolean isSuitable = (kind == 4 || kind == 5)
                     ? model.getSwitchKind(device).isLoadBreaking() && reading != Reading.OPEN
                     : reading == Reading.OPEN || (reading == Reading.CLOSED && !isReclosing);
             if (isSuitable && state.getOutstanding(device).isEmpty()) {

@@ -11,7 +11,7 @@ public enum ConnectivityDesign {
 
     Connectivity createConnectivity(TopologyState state) {
         return switch (this) {
-            case PRODUCTION -> new ContractedConnectivity(state);
+            case PRODUCTION -> new ProductionConnectivity(state);
             case NODE_SEARCH -> new GraphPairConnectivity(state, SearchedGraph::new);
             case MAINTAINED_LABELS -> new GraphPairConnectivity(state, LabeledGraph::new);
             case POWSYBL_DTREE -> new GraphPairConnectivity(state, DTreeGraph::new);

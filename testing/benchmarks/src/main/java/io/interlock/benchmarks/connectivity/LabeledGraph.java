@@ -1,8 +1,8 @@
 package io.interlock.benchmarks.connectivity;
 
+import io.interlock.core.kernel.network.InseparableNodes;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.topology.TopologyState;
-import io.interlock.core.topology.search.NodeSearch;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 
 /** Maintained connectivity: a component label for each node. Each merge or split relabels the smaller side. */
@@ -16,10 +16,10 @@ final class LabeledGraph implements TwoValuedGraph {
         this.model = model;
         graph = new SearchedGraph(model);
         labels = new int[model.getNodes().size()];
-        TopologyState state = new TopologyState(model);
+
         for (int node = 0; node < labels.length; node++) {
             if (labels[node] == 0) {
-                relabelNodes(NodeSearch.overBranches(state, node).listNodes(), ++lastLabel);
+                relabelNodes(InseparableNodes.findAround(model, node), ++lastLabel);
             }
         }
     }
@@ -46,7 +46,7 @@ final class LabeledGraph implements TwoValuedGraph {
                 : labels[model.getNode1(device)] == labels[model.getNode2(device)];
     }
 
-    private void relabelNodes(IntList nodes, int label) {
+    private void relabelNodes(IntCollection nodes, int label) {
         nodes.forEach(node -> labels[node] = label);
     }
 }

@@ -11,7 +11,7 @@ import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.rules.CommandChecker;
+import io.interlock.core.rules.CommandEvaluator;
 import io.interlock.core.rules.ReadingAges;
 import io.interlock.core.rules.Verdict;
 import io.interlock.core.topology.Coloring;
@@ -57,7 +57,7 @@ public class WhatIfBenchmark {
 
     @Benchmark
     public Verdict checkCommand() {
-        return new CommandChecker(state, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE)
+        return new CommandEvaluator(state, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE)
                 .checkCommand(Grids.createToggle(state, devices.drawDevice()));
     }
 

@@ -104,6 +104,7 @@ class ExchangeStatisticsTest {
                 false,
                 null,
                 List.of(),
+                null,
                 null);
     }
 }

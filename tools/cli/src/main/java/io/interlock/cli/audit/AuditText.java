@@ -61,6 +61,9 @@ final class AuditText {
                         Instant.ofEpochMilli(decision.wallTimeMs()),
                         decision.networkVersion()));
         decision.reasons().forEach(reason -> lines.add("Reason " + reason.code() + ": " + reason.message()));
+        if (decision.basis() != null) {
+            lines.add(decision.basis().summary());
+        }
         decision.notes().forEach(note -> lines.add("Note: " + note));
         if (explanation.permit() != null) {
             lines.add("Last state of its permit: " + formatPermit(explanation.permit()));

@@ -36,7 +36,9 @@ final class TextFormats {
                 .map(permit -> decision.outcome() == Outcome.PERMITTED
                         ? "Permit %s must be dispatched within %d s.".formatted(permit.id(), Permit.LIFETIME_MS / 1000)
                         : "Permit %s is %s.".formatted(permit.id(), permit.state()));
-        return Stream.concat(formatVerdict(headline, decision.reasons(), decision.notes()), permitLine);
+        Stream<String> basisLine = Stream.ofNullable(decision.basis()).map(basis -> "  " + basis.summary());
+        return Stream.concat(
+                formatVerdict(headline, decision.reasons(), decision.notes()), Stream.concat(basisLine, permitLine));
     }
 
     static Stream<String> formatVerdict(String headline, List<Reason> reasons, List<String> notes) {

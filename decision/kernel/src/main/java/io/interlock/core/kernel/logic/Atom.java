@@ -19,14 +19,26 @@ public record Atom(
         return features == Feature.NONE;
     }
 
-    /** Returns this atom with fewer kinds of target. At least one must be left. */
+    /** Returns this atom with fewer kinds of target.  */
     public Atom withoutFeatures(int removedFeatures) {
         return new Atom(frame, start, features & ~removedFeatures, target, ignoredNodes);
     }
 
-    Atom withStart(Frame newFrame, int newStart) {
+    /** Returns true only if {@code other} is this atom in the same or a larger frame. */
+    public boolean impliesAtom(Atom other, WorldSet worlds) {
+        return withStart(other.frame, start).equals(other) && other.frame.includesFrame(frame, worlds);
+    }
+
+    public Atom withStart(Frame newFrame, int newStart) {
         return isConnection()
                 ? new Atom(newFrame, Math.min(newStart, target), features, Math.max(newStart, target), null)
                 : new Atom(newFrame, newStart, features, target, ignoredNodes);
+    }
+
+    /** Spares the generated method its walk through the frame. */
+    @Override
+    public int hashCode() {
+        return ((start * 31 + target) * 31 + features) * 31
+                + (frame.positions() == null ? 0 : frame.positions().hashCode());
     }
 }

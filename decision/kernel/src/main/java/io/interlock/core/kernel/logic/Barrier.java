@@ -6,56 +6,68 @@ import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
 /** What a node does not reach: any of {@code features} or {@code nodes}. So it reaches no node that certainly does. */
 public record Barrier(int features, IntSet nodes) {
     public static final Barrier NONE = new Barrier(Feature.NONE, IntSet.of());
 
-    /** Returns what {@code origin} cannot reach in {@code frame}, in any world that satisfies {@code assumptions}. */
-    public static Barrier deriveFrom(List<Literal> assumptions, Frame frame, int origin) {
-        List<Atom> paths = new ArrayList<>();
+    /** Returns what the path of {@code atom} cannot reach in those {@code worlds} that satisfy it and {@code assumptions}. */
+    public static Barrier deriveFrom(Collection<Literal> assumptions, Atom atom, WorldSet worlds) {
+        if (assumptions.isEmpty()) {
+            return NONE;
+        }
+        // A path also exists in every larger graph, and its absence holds in every smaller one.
+        List<Atom> paths = new ArrayList<>(List.of(atom));
         List<Atom> absentPaths = new ArrayList<>();
         for (Literal literal : assumptions) {
-            if (holdsInFrame(literal, frame)) {
-                (literal.isPositive() ? paths : absentPaths).add(literal.atom());
+            Frame frame = literal.atom().frame();
+            IntSet ignoredNodes = literal.atom().ignoredNodes();
+            if (literal.isPositive() && atom.frame().includesFrame(frame, worlds)) {
+                paths.add(literal.atom());
+            } else if (!literal.isPositive()
+                    && frame.includesFrame(atom.frame(), worlds)
+                    && (ignoredNodes == null || ignoredNodes.isEmpty())) {
+                absentPaths.add(literal.atom());
             }
         }
-        IntSet component = addConnectedNodes(IntArraySet.of(origin), paths);
+        IntSet component = addConnectedNodes(IntArraySet.of(atom.start()), paths);
         int features = Feature.NONE;
         IntSet nodes = new IntArraySet();
-        for (Atom atom : absentPaths) {
-            if (atom.isConnection() && component.contains(atom.target())) {
-                nodes.add(atom.start());
-            } else if (atom.isConnection() && component.contains(atom.start())) {
-                nodes.add(atom.target());
-            } else if (component.contains(atom.start())
-                    && (atom.ignoredNodes() == null || atom.ignoredNodes().isEmpty())) {
-                features |= atom.features();
+        for (Atom absent : absentPaths) {
+            if (absent.isConnection() && component.contains(absent.start())) {
+                nodes.add(absent.target());
+            } else if (component.contains(absent.start())) {
+                features |= Feature.addSpecialCases(absent.features());
+            } else if (absent.isConnection()
+                    ? component.contains(absent.target())
+                    : paths.stream()
+                            .anyMatch(path -> component.contains(path.start())
+                                    && endsWithin(path, Feature.addSpecialCases(absent.features())))) {
+                nodes.add(absent.start());
             }
         }
-        for (Atom atom : paths) {
-            if (!atom.isConnection() && (atom.features() & ~features) == 0) {
-                nodes.add(atom.start());
+        for (Atom path : paths) {
+            if (endsWithin(path, features)) {
+                nodes.add(path.start());
             }
         }
         return new Barrier(features, addConnectedNodes(nodes, paths));
     }
 
+    /** Returns whether every target of {@code path} has one of {@code features}. */
+    private static boolean endsWithin(Atom path, int features) {
+        return !path.isConnection() && (path.features() & ~features) == 0;
+    }
+
     private static IntSet addConnectedNodes(IntSet nodes, List<Atom> paths) {
-        for (Atom atom : paths) {
-            if (atom.isConnection() && nodes.contains(atom.start()) != nodes.contains(atom.target())) {
-                nodes.addAll(IntList.of(atom.start(), atom.target()));
+        for (Atom path : paths) {
+            if (path.isConnection() && nodes.contains(path.start()) != nodes.contains(path.target())) {
+                nodes.addAll(IntList.of(path.start(), path.target()));
                 return addConnectedNodes(nodes, paths);
             }
         }
         return nodes;
-    }
-
-    /** A path also exists in every larger graph, and its absence holds in every smaller one. */
-    private static boolean holdsInFrame(Literal literal, Frame frame) {
-        return literal.isPositive()
-                ? frame.includesFrame(literal.atom().frame())
-                : literal.atom().frame().includesFrame(frame);
     }
 }

@@ -1,9 +1,10 @@
 package io.interlock.core.kernel.logic;
 
-import static io.interlock.core.kernel.network.Feature.HOLD;
+import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.FeatureIndex;
+import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -11,7 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The held nodes or the disconnectors, as {@code feature} selects, that {@code start} possibly reaches in {@code frame}
+ * The nodes of held loads or the disconnectors, as {@code feature} selects, that {@code start} possibly reaches in {@code frame}
  * without passing a node that certainly reaches one of {@code barrierFeatures}. It omits switches that the frame fixes.
  */
 public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
@@ -22,7 +23,7 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
         IntSet elements = new IntLinkedOpenHashSet();
         boolean isComplete = traversal.visitRegion(
                 worlds, frame, IntList.of(start), new Barrier(barrierFeatures, IntSet.of()), stepLimit, node -> {
-                    if (feature == HOLD && worlds.hasFeature(frame, node, HOLD, Truth.TRUE)) {
+                    if (feature == HELD_LOAD && worlds.hasFeature(frame, node, HELD_LOAD, Truth.TRUE)) {
                         elements.add(node);
                     }
                     for (int index = 0; index < featureIndex.getPointCount(node); index++) {
@@ -37,7 +38,10 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
         return isComplete ? new IntArrayList(elements) : null;
     }
 
-    Domain withFrame(Frame newFrame) {
-        return new Domain(newFrame, start, feature, barrierFeatures);
+    /** Returns a superset of the elements, if they are traveling disconnectors. */
+    public IntList listAllTravelingDisconnectors(Facts facts) {
+        return IntArrayList.toList(facts.streamTravelingDevices()
+                .filter(device -> facts.getModel().getSwitchKind(device) == SwitchKind.DISCONNECTOR
+                        && frame.getFixedValue(device) == Truth.UNCERTAIN));
     }
 }

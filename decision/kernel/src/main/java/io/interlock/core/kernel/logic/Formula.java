@@ -1,57 +1,128 @@
 package io.interlock.core.kernel.logic;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A statement about one world, in negation normal form. */
 public sealed interface Formula {
     /** An atom or its negation. */
-    record Literal(Atom atom, boolean isPositive) implements Formula {}
+    record Literal(Atom atom, boolean isPositive) implements Formula {
+        public Literal negate() {
+            return new Literal(atom, !isPositive);
+        }
+    }
 
     /** A conjunction or disjunction. Without operands, it is the constant {@code isAll}. */
-    record Junction(boolean isAll, List<Formula> operands) implements Formula {}
+    record Junction(boolean isAll, List<Formula> operands) implements Formula {
+        private static final Junction TRUE = new Junction(true, List.of());
+        private static final Junction FALSE = new Junction(false, List.of());
+    }
 
     /**
      * The junction of {@code body} over the elements of {@code domain}. The domain only saves work: an element outside
      * it must not affect the result. For all elements, the body must be the same formula except for their own nodes.
      */
-    record Quantifier(boolean isAll, Domain domain, IntFunction<Formula> body) implements Formula {
-        public Formula expandOver(IntList elements) {
-            List<Formula> operands = new ArrayList<>();
-            elements.forEach(element -> operands.add(body.apply(element)));
-            return joinOperands(isAll, operands);
+    final class Quantifier implements Formula {
+        private final boolean isAll;
+        private final Domain domain;
+        private final IntFunction<Formula> body;
+        private volatile @Nullable List<Literal> sampleLiterals;
+
+        public Quantifier(boolean isAll, Domain domain, IntFunction<Formula> body) {
+            this.isAll = isAll;
+            this.domain = domain;
+            this.body = body;
+        }
+
+        public boolean isAll() {
+            return isAll;
+        }
+
+        public Domain getDomain() {
+            return domain;
+        }
+
+        public Formula createBody(int element) {
+            return body.apply(element);
+        }
+
+        /** Returns the literals of the body for element 0, which stands for all.  */
+        List<Literal> getSampleLiterals() {
+            List<Literal> literals = sampleLiterals;
+            if (literals == null) {
+                literals = streamLiterals(createBody(0)).distinct().toList();
+                sampleLiterals = literals;
+            }
+            return literals;
+        }
+
+        private static Stream<Literal> streamLiterals(Formula formula) {
+            return switch (formula) {
+                case Literal literal -> Stream.of(literal);
+                case Junction junction -> junction.operands().stream().flatMap(Quantifier::streamLiterals);
+                case Deferred deferred -> streamLiterals(deferred.getFormula());
+                case Quantifier nested ->
+                    throw new IllegalArgumentException("a quantifier over " + nested.domain + " is nested in another");
+            };
         }
     }
 
+    /** A formula that is built on demand, because a cheaper operand before it usually decides their junction. */
+    final class Deferred implements Formula {
+        private final Supplier<Formula> factory;
+        final boolean isRedundant;
+        private volatile @Nullable Formula formula;
+
+        private Deferred(Supplier<Formula> factory, boolean isRedundant) {
+            this.factory = factory;
+            this.isRedundant = isRedundant;
+        }
+
+        public Formula getFormula() {
+            Formula result = formula;
+            if (result == null) {
+                result = factory.get();
+                formula = result;
+            }
+            return result;
+        }
+    }
+
+    static Formula defer(Supplier<Formula> factory) {
+        return new Deferred(factory, false);
+    }
+
+    /** Returns {@code formula}, preceded by a {@code consequence} of it that is cheaper to refute. */
+    static Formula withShortcut(Formula consequence, Formula formula) {
+        return allOf(new Deferred(() -> consequence, true), formula);
+    }
+
     static Formula of(boolean value) {
-        return new Junction(value, List.of());
+        return value ? Junction.TRUE : Junction.FALSE;
     }
 
     static Formula allOf(Formula... operands) {
-        return joinOperands(true, Arrays.asList(operands));
+        return mapOperands(true, Arrays.asList(operands), UnaryOperator.identity());
     }
 
     static Formula anyOf(Formula... operands) {
-        return joinOperands(false, Arrays.asList(operands));
+        return mapOperands(false, Arrays.asList(operands), UnaryOperator.identity());
     }
 
     static Formula not(Formula formula) {
         return switch (formula) {
-            case Literal(Atom atom, boolean isPositive) -> new Literal(atom, !isPositive);
+            case Literal literal -> literal.negate();
+            case Deferred deferred -> defer(() -> not(deferred.getFormula()));
             case Junction(boolean isAll, List<Formula> operands) -> mapOperands(!isAll, operands, Formula::not);
-            case Quantifier(boolean isAll, Domain domain, IntFunction<Formula> body) ->
-                new Quantifier(!isAll, domain, element -> not(body.apply(element)));
+            case Quantifier quantifier ->
+                new Quantifier(!quantifier.isAll, quantifier.domain, element -> not(quantifier.createBody(element)));
         };
-    }
-
-    static Formula mapOperands(boolean isAll, List<Formula> operands, UnaryOperator<Formula> function) {
-        List<Formula> results = new ArrayList<>(operands);
-        results.replaceAll(function);
-        return joinOperands(isAll, results);
     }
 
     default boolean isConstant(boolean value) {
@@ -60,17 +131,24 @@ public sealed interface Formula {
                 && junction.operands().isEmpty();
     }
 
-    private static Formula joinOperands(boolean isAll, List<Formula> operands) {
-        List<Formula> flattened = new ArrayList<>(operands.size());
-        for (Formula operand : operands) {
-            if (operand.isConstant(!isAll)) {
-                return operand;
-            } else if (operand instanceof Junction junction && junction.isAll() == isAll) {
-                flattened.addAll(junction.operands());
+    /** Returns the junction of the results of {@code function}, with constants folded and nested junctions flattened. */
+    static Formula mapOperands(boolean isAll, List<Formula> operands, UnaryOperator<Formula> function) {
+        List<Formula> results = new ArrayList<>();
+        for (int index = 0; index < operands.size(); index++) {
+            Formula result = function.apply(operands.get(index));
+            if (result instanceof Junction junction && junction.isAll() == isAll) {
+                junction.operands().forEach(results::add);
+            } else if (result instanceof Junction junction
+                    && junction.operands().isEmpty()) {
+                return result;
             } else {
-                flattened.add(operand);
+                results.add(result);
             }
         }
-        return flattened.size() == 1 ? flattened.getFirst() : new Junction(isAll, List.copyOf(flattened));
+        return switch (results.size()) {
+            case 0 -> of(isAll);
+            case 1 -> results.getFirst();
+            default -> new Junction(isAll, List.copyOf(results));
+        };
     }
 }

@@ -12,7 +12,12 @@ public record Frame(View view, Mode mode, @Nullable FixedPosition positions) {
 
     /** A linked list. The first entry of a device counts. */
     public record FixedPosition(
-            int device, boolean isClosed, @Nullable FixedPosition next) {}
+            int device, boolean isClosed, @Nullable FixedPosition next) {
+        @Override
+        public int hashCode() {
+            return next == null ? device : device + 31 * next.device;
+        }
+    }
 
     public Frame withView(View newView) {
         return new Frame(newView, mode, positions);
@@ -58,17 +63,17 @@ public record Frame(View view, Mode mode, @Nullable FixedPosition positions) {
         return Truth.UNCERTAIN;
     }
 
-    /** Returns true only if, in every world, this frame has all edges and features of {@code other}. */
-    boolean includesFrame(Frame other) {
+    /** Returns true only if, in each of {@code worlds}, this frame has all edges and features of {@code other}. */
+    boolean includesFrame(Frame other, WorldSet worlds) {
         return mode == other.mode
                 && view.includesView(other.view)
-                && isAtLeastAt(positions, other)
-                && isAtLeastAt(other.positions, other);
+                && isAtLeastAt(positions, other, worlds)
+                && isAtLeastAt(other.positions, other, worlds);
     }
 
-    private boolean isAtLeastAt(@Nullable FixedPosition list, Frame other) {
+    private boolean isAtLeastAt(@Nullable FixedPosition list, Frame other, WorldSet worlds) {
         return list == null
-                || (getFixedValue(list.device).isAtLeast(other.getFixedValue(list.device))
-                        && isAtLeastAt(list.next, other));
+                || (worlds.getPointValue(this, list.device).isAtLeast(worlds.getPointValue(other, list.device))
+                        && isAtLeastAt(list.next, other, worlds));
     }
 }

@@ -1,17 +1,16 @@
 package io.interlock.core.kernel.logic;
 
 import static io.interlock.core.kernel.logic.Formula.allOf;
+import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
-import static io.interlock.core.kernel.network.Feature.EARTH;
-import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
+import io.interlock.core.kernel.logic.Formula.Deferred;
 import io.interlock.core.kernel.logic.Formula.Junction;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Formula.Quantifier;
-import io.interlock.core.model.EdgeKind;
-import io.interlock.core.model.SwitchKind;
+import io.interlock.core.model.IdIndex;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /**
  * Derives, from any formula, the formula "it is true with a device moved, and false with that device unmoved". This
@@ -19,88 +18,120 @@ import java.util.function.IntFunction;
  *
  * @param readsOpen whether the possible graph lacks the device while it has no permit
  */
-public record Gain(Movement movement, boolean readsOpen) {
+public record Gain(Movement movement, boolean readsOpen, Influence influence) {
     public Formula deriveFormula(Formula formula) {
         return switch (formula) {
             case Literal literal -> deriveLiteral(literal);
+            case Deferred deferred -> deferred.isRedundant ? Formula.of(false) : deriveFormula(deferred.getFormula());
             case Junction(boolean isAll, List<Formula> operands) ->
-                allOf(Formula.mapOperands(false, operands, this::deriveFormula), constrainJunction(formula, isAll));
-            case Quantifier(boolean isAll, Domain domain, IntFunction<Formula> body) ->
-                allOf(
-                        new Quantifier(
-                                false,
-                                domain.withFrame(fixFrame(domain.frame(), !isAll)),
-                                element -> deriveFormula(body.apply(element))),
-                        constrainJunction(formula, isAll));
+                constrainJunction(Formula.mapOperands(false, operands, this::deriveFormula), formula, isAll);
+            case Quantifier quantifier -> constrainJunction(deriveElements(quantifier), formula, quantifier.isAll());
         };
     }
 
     /** If an operand becomes true, a conjunction does if it is true afterwards, and a disjunction if it was false. */
-    private Formula constrainJunction(Formula junction, boolean isAll) {
-        return isAll ? fixFormula(junction, true) : not(fixFormula(junction, false));
+    private Formula constrainJunction(Formula operandGain, Formula junction, boolean isAll) {
+        return allOf(
+                operandGain,
+                Formula.defer(() -> isAll ? fixFormula(junction, true) : not(fixFormula(junction, false))));
     }
 
-    /** Returns false if the movement can make {@code literal} true in no network. Atoms are monotone. */
-    static boolean canSatisfy(Movement movement, Literal literal) {
-        Atom atom = literal.atom();
-        return literal.isPositive() == movement.isClose()
-                && (movement.isEarthingSwitch()
-                        ? (atom.features() & (movement.isClose() ? EARTH : EARTH | REPORTED_EARTH)) != 0
-                        : atom.frame()
-                                        .view()
-                                        .getValue(
-                                                movement.kind() == SwitchKind.BREAKER
-                                                        ? EdgeKind.BREAKER
-                                                        : EdgeKind.ISOLATOR)
-                                == Truth.UNCERTAIN);
+    private Formula deriveElements(Quantifier quantifier) {
+        IntPredicate isInfluenced = influence.selectElements(quantifier);
+        return isInfluenced == null
+                ? Formula.of(false)
+                : new Quantifier(
+                        false,
+                        fixDomain(quantifier.getDomain(), !quantifier.isAll()),
+                        element -> isInfluenced.test(element)
+                                ? Formula.defer(() -> deriveBody(quantifier.createBody(element)))
+                                : Formula.of(false));
     }
 
-    /** An atom changes only if each of its paths needs the device. */
+    /** Most bodies are false with the device moved, which is cheaper to show than the lack of a gain. */
+    private Formula deriveBody(Formula body) {
+        return allOf(fixFormula(body, true), Formula.defer(() -> deriveFormula(body)));
+    }
+
+    /** Atoms are monotone, so a close can only make them true, and an opening only false. */
     private Formula deriveLiteral(Literal literal) {
         Atom atom = literal.atom();
-        if (!canSatisfy(movement, literal) || fixFrame(atom.frame(), true).equals(fixFrame(atom.frame(), false))) {
+        if (literal.isPositive() != movement.isClose() || !followsDevice(atom.frame(), true)) {
             return Formula.of(false);
         }
-        Frame open = atom.frame().withPosition(movement.device(), false);
-        Formula needsDevice = movement.isEarthingSwitch()
-                ? reachesOnlyTerminal(atom, open, movement.node1())
-                : movement.matchEitherSide((near, far) -> allOf(
-                        new Literal(atom.withStart(open, far), true),
-                        not(open.connects(near, far)),
-                        reachesOnlyTerminal(atom, open, near)));
-        return atom.frame().mode() == Mode.WORLD ? needsDevice : allOf(needsDevice, not(fixFormula(literal, false)));
+        Formula usesDevice = usesDevice(atom);
+        return usesDevice.isConstant(false)
+                ? usesDevice
+                : allOf(
+                        usesDevice,
+                        not(avoidsDevice(atom, atom.start())),
+                        followsDevice(atom.frame(), false) ? Formula.of(true) : not(literal));
     }
 
-    /** The start of {@code atom} reaches {@code terminal}, and neither reaches a target. */
-    private static Formula reachesOnlyTerminal(Atom atom, Frame open, int terminal) {
-        return allOf(
-                new Literal(atom.withStart(open, terminal), false),
-                new Literal(atom.withStart(open, atom.start()), false),
-                open.connects(atom.start(), terminal));
+    /** With the device closed, {@code atom} holds if {@link #avoidsDevice} or this formula does. */
+    private Formula usesDevice(Atom atom) {
+        if (!influence.mayEnterDevice(atom, movement.node1()) && !influence.mayEnterDevice(atom, movement.node2())) {
+            return Formula.of(false);
+        }
+        Movement.SidedFormula entersDevice = (near, far) -> {
+            if (!influence.mayEnterDevice(atom, near)) {
+                return Formula.of(false);
+            }
+            Frame open = atom.frame().withPosition(movement.device(), false);
+            Formula leavesDevice = movement.isEarthingSwitch()
+                    ? Formula.of(true)
+                    : allOf(avoidsDevice(atom, far), not(open.connects(near, far)));
+            return allOf(leavesDevice, not(avoidsDevice(atom, near)), open.connects(atom.start(), near));
+        };
+        return movement.isEarthingSwitch()
+                ? entersDevice.createFormula(movement.node1(), IdIndex.ABSENT)
+                : movement.matchEitherSide(entersDevice);
     }
 
+    /** {@code start} reaches a target of {@code atom} with the device open. */
+    private Formula avoidsDevice(Atom atom, int start) {
+        return new Literal(atom.withStart(atom.frame().withPosition(movement.device(), false), start), true);
+    }
+
+    /** Both results use the same atoms, those with the device open, so that a proof can relate them. */
     private Formula fixFormula(Formula formula, boolean isMoved) {
         return switch (formula) {
-            case Literal(Atom atom, boolean isPositive) ->
-                new Literal(atom.withStart(fixFrame(atom.frame(), isMoved), atom.start()), isPositive);
+            case Literal(Atom atom, boolean isPositive)
+            when followsDevice(atom.frame(), isMoved) -> {
+                Formula path = isMoved == movement.isClose()
+                        ? anyOf(avoidsDevice(atom, atom.start()), usesDevice(atom))
+                        : avoidsDevice(atom, atom.start());
+                yield isPositive ? path : not(path);
+            }
+            case Literal literal -> literal;
+            case Deferred deferred -> Formula.defer(() -> fixFormula(deferred.getFormula(), isMoved));
             case Junction(boolean isAll, List<Formula> operands) ->
                 Formula.mapOperands(isAll, operands, operand -> fixFormula(operand, isMoved));
-            case Quantifier(boolean isAll, Domain domain, IntFunction<Formula> body) ->
+            case Quantifier quantifier ->
                 new Quantifier(
-                        isAll,
-                        domain.withFrame(fixFrame(domain.frame(), isMoved)),
-                        element -> fixFormula(body.apply(element), isMoved));
+                        quantifier.isAll(),
+                        fixDomain(quantifier.getDomain(), isMoved),
+                        element -> Formula.defer(() -> fixFormula(quantifier.createBody(element), isMoved)));
         };
     }
 
+    private Domain fixDomain(Domain domain, boolean isMoved) {
+        return followsDevice(domain.frame(), isMoved)
+                ? new Domain(
+                        domain.frame().withPosition(movement.device(), isMoved == movement.isClose()),
+                        domain.start(),
+                        domain.feature(),
+                        domain.barrierFeatures())
+                : domain;
+    }
+
     /** The possible graph keeps a device that is about to open, and the certain one lacks one that is about to close. */
-    private Frame fixFrame(Frame frame, boolean isMoved) {
-        boolean isFixed = switch (frame.mode()) {
+    private boolean followsDevice(Frame frame, boolean isMoved) {
+        return switch (frame.mode()) {
             case WORLD -> true;
             case POSSIBLE -> readsOpen;
             case CERTAIN -> isMoved && !movement.isClose();
             default -> throw new IllegalArgumentException("mode " + frame.mode() + " is not defined on one world");
         };
-        return isFixed ? frame.withPosition(movement.device(), isMoved == movement.isClose()) : frame;
     }
 }

@@ -1,31 +1,31 @@
 package io.interlock.core.kernel.logic;
 
 import static io.interlock.core.kernel.network.Feature.EARTH;
-import static io.interlock.core.kernel.network.Feature.HOLD;
-import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
+import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
-import static io.interlock.core.kernel.network.Feature.REPORTED_LIVE_SENSOR;
 
-import io.interlock.core.kernel.logic.Formula.Junction;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Formula.Quantifier;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Excludes a {@link Gain} for many formulas at once. A movement changes an atom only if its start reaches a terminal
+ * Prunes the {@link Gain} of many formulas at once. A path needs the moved device only if its start reaches a terminal
  * that reaches neither the other terminal nor a target. The region of such starts is computed once for each kind of atom.
  */
 public final class Influence {
@@ -40,12 +40,11 @@ public final class Influence {
     private final WorldSet worlds;
     private final Traversal traversal;
     private final long stepLimit;
-    private final Map<View, Side> smallerSides = new EnumMap<>(View.class);
-    private final Map<AtomKind, List<Region>> regions = new HashMap<>();
+    private final Map<View, Sides> sidesByView = new EnumMap<>(View.class);
+    private final Int2ObjectMap<Sides> startsByKind = new Int2ObjectOpenHashMap<>();
 
-    private record AtomKind(View view, int features, boolean ignoresNodes) {}
-
-    private record Side(Region region, int otherTerminal) {}
+    /** A region around each terminal. */
+    private record Sides(Region first, Region second) {}
 
     /** A set of nodes, or all nodes if that is null, with the features that they possibly have. */
     private record Region(@Nullable IntSet nodes, int features) {
@@ -55,8 +54,8 @@ public final class Influence {
     }
 
     /**
-     * @param facts the current readings, with a permit for the moved device. Their worlds include those of every frame
-     *     and of all retained readings.
+     * The worlds of {@code facts} must include those of every frame and of all retained readings. So they are the
+     * current readings, with a permit for the moved device.
      */
     public Influence(Movement movement, Facts facts, Traversal traversal, long stepLimit) {
         this.movement = movement;
@@ -65,114 +64,103 @@ public final class Influence {
         worlds = new WorldSet(facts);
     }
 
-    /** Returns false only if the movement makes {@code formula} true in no world in which it was false. */
-    public boolean maySatisfy(Formula formula) {
-        return matchAnyLeaf(
-                formula,
-                leaf -> leaf instanceof Quantifier quantifier
-                        ? maySatisfyBody(quantifier)
-                        : matchAnyRegion(leaf, region -> false));
+    /** Returns false only if {@code atom} never needs a path that enters the device at {@code terminal}. */
+    boolean mayEnterDevice(Atom atom, int terminal) {
+        Sides starts = getStarts(atom);
+        boolean isFirst = terminal == movement.node1();
+        return (isFirst ? starts.first() : starts.second()).containsNode(atom.start())
+                && (!atom.isConnection() || (isFirst ? starts.second() : starts.first()).containsNode(atom.target()));
     }
 
-    /** The body for element 0 stands for all: the others differ only in the nodes of their element. */
-    private boolean maySatisfyBody(Quantifier quantifier) {
-        Formula body = quantifier.body().apply(0);
-        Domain domain = quantifier.domain();
-        if (!matchAnyLeaf(body, leaf -> matchAnyRegion(leaf, region -> (region.features() & domain.feature()) != 0))) {
-            return false;
-        }
-        IntList elements = domain.listElements(worlds.getFacts(), traversal, stepLimit);
-        GridModel model = worlds.getFacts().getModel();
-        return elements == null
-                || (!elements.isEmpty()
-                        && matchAnyLeaf(
-                                body,
-                                leaf -> matchAnyRegion(
-                                        leaf,
-                                        region -> elements.intStream()
-                                                .anyMatch(element -> domain.feature() == HOLD
-                                                        ? region.containsNode(element)
-                                                        : region.containsNode(model.getNode1(element))
-                                                                || region.containsNode(model.getNode2(element))))));
-    }
-
-    private static boolean matchAnyLeaf(Formula formula, Predicate<Formula> predicate) {
-        if (!(formula instanceof Junction junction)) {
-            return predicate.test(formula);
-        }
-        for (Formula operand : junction.operands()) {
-            if (matchAnyLeaf(operand, predicate)) {
-                return true;
+    /** Selects all elements whose body the movement may make true, or returns null if there is none. */
+    @Nullable
+    IntPredicate selectElements(Quantifier quantifier) {
+        int feature = quantifier.getDomain().feature();
+        List<Region> regions = new ArrayList<>();
+        for (Literal literal : quantifier.getSampleLiterals()) {
+            if (literal.isPositive() != movement.isClose()) {
+                continue;
             }
-        }
-        return false;
-    }
-
-    /** Returns whether a region of {@code leaf} has one of its ends, or satisfies {@code hasElement}. */
-    private boolean matchAnyRegion(Formula leaf, Predicate<Region> hasElement) {
-        if (!(leaf instanceof Literal literal)) {
-            return true;
-        }
-        if (Gain.canSatisfy(movement, literal)) {
             Atom atom = literal.atom();
-            for (Region region : regions.computeIfAbsent(
-                    new AtomKind(atom.frame().view(), atom.features(), atom.ignoredNodes() != null),
-                    this::findRegions)) {
-                if (region.containsNode(atom.start())
-                        || region.containsNode(atom.target())
-                        || hasElement.test(region)) {
-                    return true;
+            Sides starts = getStarts(atom);
+            // A connection has an end in each region, so the bounded one suffices.
+            for (Region region : atom.isConnection()
+                    ? List.of(starts.first().nodes() == null ? starts.second() : starts.first())
+                    : List.of(starts.first(), starts.second())) {
+                if (region.containsNode(atom.start()) || region.containsNode(atom.target())) {
+                    return element -> true;
+                } else if ((region.features() & feature) != 0) {
+                    regions.add(region);
                 }
             }
         }
-        return false;
+        GridModel model = worlds.getFacts().getModel();
+        return regions.isEmpty()
+                ? null
+                : element -> regions.stream()
+                        .anyMatch(region -> feature == HELD_LOAD
+                                ? region.containsNode(element)
+                                : region.containsNode(model.getNode1(element))
+                                        || region.containsNode(model.getNode2(element)));
     }
 
-    private List<Region> findRegions(AtomKind kind) {
-        int barrier = kind.ignoresNodes() ? Feature.NONE : kind.features();
+    private Sides getStarts(Atom atom) {
+        int kind =
+                (atom.features() << 8) | (atom.frame().view().ordinal() << 1) | (atom.ignoredNodes() == null ? 0 : 1);
+        Sides starts = startsByKind.get(kind);
+        if (starts == null) {
+            starts = findStarts(atom.frame().view(), atom.features(), atom.ignoredNodes() != null);
+            startsByKind.put(kind, starts);
+        }
+        return starts;
+    }
+
+    private Sides findStarts(View view, int features, boolean ignoresNodes) {
+        int barrier = ignoresNodes ? Feature.NONE : features;
         if (movement.isEarthingSwitch()) {
-            return List.of(exploreSide(kind.view(), movement.node1(), barrier, stepLimit));
+            boolean isTarget = (features & (movement.isClose() ? EARTH : EARTH | REPORTED_EARTH)) != 0;
+            return new Sides(isTarget ? exploreSide(view, movement.node1(), barrier, stepLimit) : EMPTY, EMPTY);
         }
-        Side smaller = smallerSides.computeIfAbsent(kind.view(), this::findSmallerSide);
-        if (kind.features() == Feature.NONE) {
-            // A connection that needs the device has an end on each side.
-            return List.of(smaller.region());
+        Sides sides = sidesByView.computeIfAbsent(view, this::findSides);
+        if (features == Feature.NONE) {
+            return sides;
         }
-        // An unknown point may read CLOSED or LIVE in retained readings.
-        int features = kind.features()
-                | ((kind.features() & REPORTED_EARTH) != 0 ? EARTH : 0)
-                | ((kind.features() & REPORTED_LIVE_SENSOR) != 0 ? LIVE_SENSOR : 0);
-        return movement.getTerminals()
-                .intStream()
-                .mapToObj(terminal ->
-                        terminal == smaller.otherTerminal() && (smaller.region().features() & features) == 0
-                                ? EMPTY
-                                : exploreSide(kind.view(), terminal, barrier, stepLimit))
-                .toList();
+
+        return new Sides(
+                (sides.second().features() & features) == 0
+                        ? EMPTY
+                        : exploreSide(view, movement.node1(), barrier, stepLimit),
+                (sides.first().features() & features) == 0
+                        ? EMPTY
+                        : exploreSide(view, movement.node2(), barrier, stepLimit));
     }
 
-    private Side findSmallerSide(View view) {
-        for (long limit = Math.min(FIRST_STEP_LIMIT, stepLimit); limit <= stepLimit; limit *= 4) {
-            for (int terminal : movement.getTerminals().toIntArray()) {
-                Region region = exploreSide(view, terminal, Feature.NONE, limit);
-                if (region.nodes() != null) {
-                    return new Side(region, getOtherTerminal(terminal));
-                }
-            }
+    /** Bounds only the smaller side. */
+    private Sides findSides(View view) {
+        if (view.getValue(movement.kind() == SwitchKind.BREAKER ? EdgeKind.BREAKER : EdgeKind.ISOLATOR)
+                != Truth.UNCERTAIN) {
+            return new Sides(EMPTY, EMPTY);
         }
-        return new Side(UNBOUNDED, IdIndex.ABSENT);
+        Sides sides = new Sides(UNBOUNDED, UNBOUNDED);
+        for (long limit = FIRST_STEP_LIMIT;
+                limit <= stepLimit
+                        && sides.first().nodes() == null
+                        && sides.second().nodes() == null;
+                limit *= 4) {
+            Region first = exploreSide(view, movement.node1(), Feature.NONE, limit);
+            sides = new Sides(
+                    first,
+                    first.nodes() == null ? exploreSide(view, movement.node2(), Feature.NONE, limit) : UNBOUNDED);
+        }
+        return sides;
     }
 
     private Region exploreSide(View view, int terminal, int barrierFeatures, long limit) {
         Frame open = Frame.CONDUCTING.withView(view).withPosition(movement.device(), false);
+        Barrier barrier = new Barrier(
+                barrierFeatures, IntSet.of(terminal == movement.node1() ? movement.node2() : movement.node1()));
         IntList nodes = new IntArrayList();
-        if (!traversal.visitRegion(
-                worlds,
-                open,
-                IntList.of(terminal),
-                new Barrier(barrierFeatures, IntSet.of(getOtherTerminal(terminal))),
-                limit,
-                nodes::add)) {
+        if (!traversal.visitRegion(worlds, open, IntList.of(terminal), barrier, limit, nodes::add)) {
             return UNBOUNDED;
         }
         int features = Feature.NONE;
@@ -181,10 +169,7 @@ public final class Influence {
                 features |= worlds.hasFeature(open, nodes.getInt(index), feature, Truth.UNCERTAIN) ? feature : 0;
             }
         }
-        return new Region(new IntOpenHashSet(nodes), features);
-    }
-
-    private int getOtherTerminal(int terminal) {
-        return terminal == movement.node1() ? movement.node2() : movement.node1();
+        // An unknown point may read CLOSED or LIVE in retained readings.
+        return new Region(new IntOpenHashSet(nodes), Feature.addSpecialCases(features));
     }
 }

@@ -1,6 +1,9 @@
 package io.interlock.core.kernel.logic;
 
+import static io.interlock.core.kernel.logic.Formula.allOf;
+
 import io.interlock.core.kernel.network.Status;
+import java.util.function.Function;
 
 /** How a {@link Frame} turns the {@link Status} of a point into its value. A world decides the UNCERTAIN ones. */
 public enum Mode {
@@ -17,14 +20,23 @@ public enum Mode {
     /** The world selects the executed permits. A path in this mode exists for every value of the unknown readings. */
     UNKNOWN_INACTIVE,
     /** The world selects the executed permits. A path that this mode lacks exists for no value of the unknown readings. */
-    UNKNOWN_ACTIVE;
+    UNKNOWN_ACTIVE,
+    /** As {@link #WORLD}, but a proof may select the unknown values: one that avoids it refutes a violation for all. */
+    UNKNOWN_SELECTED;
+
+    /** Returns a condition that follows if {@code formula} holds for every value of the unknown readings. */
+    public static Formula requireForAllUnknowns(Function<Mode, Formula> formula) {
+        return allOf(
+                formula.apply(UNKNOWN_INACTIVE),
+                Formula.defer(() -> allOf(formula.apply(UNKNOWN_ACTIVE), formula.apply(UNKNOWN_SELECTED))));
+    }
 
     Truth getValue(int status) {
         if ((status & (Status.UNKNOWN | Status.PERMITS)) == 0) {
             return Truth.of(status == Status.ACTIVE);
         }
         return switch (this) {
-            case WORLD -> Truth.UNCERTAIN;
+            case WORLD, UNKNOWN_SELECTED -> Truth.UNCERTAIN;
             case CERTAIN -> Truth.FALSE;
             case POSSIBLE -> Truth.TRUE;
             case PERMITS_INACTIVE -> Truth.of((status & Status.PERMITS) == 0);

@@ -3,6 +3,8 @@ package io.interlock.core.kernel.logic;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
@@ -54,6 +56,11 @@ public record Movement(int device, SwitchKind kind, int node1, int node2, boolea
     /** Returns whether this opens a load-breaking device. */
     public boolean isOpening() {
         return !isClose && kind.isLoadBreaking();
+    }
+
+    /** Such an opening passes its rules: they must hold for every unknown value, and an open device violates none. */
+    public boolean mayOpenAnOpenDevice(Facts facts) {
+        return isOpening() && (facts.getStatus(device) & (Status.ACTIVE | Status.CLOSE_PERMIT)) == 0;
     }
 
     public Frame getFrameBefore() {

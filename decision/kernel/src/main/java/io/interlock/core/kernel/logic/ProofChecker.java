@@ -1,33 +1,36 @@
 package io.interlock.core.kernel.logic;
 
+import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.kernel.logic.Formula.Junction;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Formula.Quantifier;
-import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.model.Adjacency;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Checks a proof that no world satisfies a formula. It has no work limit, and trusts nothing in the proof. */
 public final class ProofChecker {
     /** Bounds the recursion. A deeper proof is rejected. */
     public static final int MAX_DEPTH = 200;
 
-    private final Formula formula;
-    private final Facts facts;
     private final Traversal traversal;
     private final Iterator<Step> steps;
     private final Map<Domain, IntList> domains = new HashMap<>();
-    private final Map<Quantifier, Formula> expansions = new HashMap<>();
+    private final Map<Formula, Junction> expansions = new HashMap<>();
 
-    private ProofChecker(Formula formula, Facts facts, Traversal traversal, List<Step> proof) {
-        this.formula = formula;
-        this.facts = facts;
+    private ProofChecker(Traversal traversal, List<Step> proof) {
         this.traversal = traversal;
         steps = proof.iterator();
     }
@@ -35,69 +38,52 @@ public final class ProofChecker {
     /** Returns true only if {@code formula} is false in all {@code worlds}. */
     public static boolean checkProof(Formula formula, WorldSet worlds, List<Step> proof, Traversal traversal) {
         try {
-            return new ProofChecker(formula, worlds.getFacts(), traversal, proof)
-                    .checkCase(worlds, List.of(), Map.of(), false, 0);
+            return new ProofChecker(traversal, proof).checkCase(formula, worlds, new HashSet<>(), 0);
         } catch (IndexOutOfBoundsException e) {
-            // A step names a node or point that the model lacks.
+            // A step names a node, point or operand that does not exist.
             return false;
         }
     }
 
-    private boolean checkCase(
-            WorldSet worlds,
-            List<Literal> assumptions,
-            Map<Atom, Boolean> inheritedValues,
-            boolean wasContradictory,
-            int depth) {
-        Map<Atom, Boolean> values = new HashMap<>(inheritedValues);
-        boolean isContradictory = wasContradictory;
-        if (!assumptions.isEmpty()) {
-            isContradictory |= putValue(
-                    values, assumptions.getLast().atom(), assumptions.getLast().isPositive());
-        }
+    /** {@code falseLiterals} are false in all {@code worlds}. */
+    private boolean checkCase(Formula formula, WorldSet worlds, Set<Literal> falseLiterals, int depth) {
         while (steps.hasNext() && depth <= MAX_DEPTH) {
             switch (steps.next()) {
-                case Step.Path(Atom atom, IntList edges) -> {
-                    if (!checkPath(worlds, atom, edges)) {
-                        return false;
-                    }
-                    isContradictory |= putValue(values, atom, true);
-                }
-                case Step.Cut cut -> {
-                    if (!checkCut(worlds, assumptions, cut, traversal, Long.MAX_VALUE)) {
-                        return false;
-                    }
-                    isContradictory |= putValue(values, cut.atom(), false);
-                }
-                case Step.Enumeration(Domain domain) ->
-                    domains.computeIfAbsent(domain, key -> key.listElements(facts, traversal, Long.MAX_VALUE));
-                case Step.AtomSplit(Atom atom) -> {
-                    return checkCase(worlds, appendLiteral(assumptions, atom, true), values, isContradictory, depth + 1)
-                            && checkCase(
-                                    worlds,
-                                    appendLiteral(assumptions, atom, false),
-                                    values,
-                                    isContradictory,
-                                    depth + 1);
+                case Step.Path(Atom atom, IntList edges)
+                when checkPath(worlds, atom, edges) -> falseLiterals.add(new Literal(atom, false));
+                case Step.Cut cut
+                when checkCut(worlds, List.of(), cut, traversal, Long.MAX_VALUE) ->
+                    falseLiterals.add(new Literal(cut.atom(), true));
+                case Step.Enumeration(Domain domain, boolean isGridWide) ->
+                    domains.computeIfAbsent(
+                            domain,
+                            key -> isGridWide && key.feature() == TRAVELING_DISCONNECTOR
+                                    ? key.listAllTravelingDisconnectors(worlds.getFacts())
+                                    : key.listElements(worlds.getFacts(), traversal, Long.MAX_VALUE));
+                case Step.DisjunctionSplit(IntList operandIndices) -> {
+                    return splitFormula(formula, operandIndices).stream()
+                            .allMatch(part -> checkCase(part, worlds, falseLiterals, depth + 1));
                 }
                 case Step.PointSplit(int point) -> {
-                    return checkCase(
-                                    worlds.withValues(IntList.of(point), true),
-                                    assumptions,
-                                    values,
-                                    isContradictory,
-                                    depth + 1)
-                            && checkCase(
-                                    worlds.withValues(IntList.of(point), false),
-                                    assumptions,
-                                    values,
-                                    isContradictory,
-                                    depth + 1);
+                    return Stream.of(true, false)
+                            .allMatch(value -> checkCase(
+                                    formula,
+                                    worlds.withValues(IntList.of(point), value),
+                                    new HashSet<>(falseLiterals),
+                                    depth + 1));
                 }
                 case Step.Contradiction() -> {
-                    return isContradictory || isFalse(formula, values);
+                    return isFalse(formula, falseLiterals, Set.of())
+                            || isFalse(formula, falseLiterals, collectRequired(formula, new HashSet<>()));
                 }
-                case Step.PermitPositions unused -> {
+                case Step.BlockedPath(Step.Cut cut) -> {
+                    Set<Literal> required = collectRequired(formula, new HashSet<>());
+                    return required.stream()
+                                    .anyMatch(literal -> literal.isPositive()
+                                            && literal.atom().impliesAtom(cut.atom(), worlds))
+                            && checkCut(worlds, required, cut, traversal, Long.MAX_VALUE);
+                }
+                default -> {
                     return false;
                 }
             }
@@ -105,19 +91,8 @@ public final class ProofChecker {
         return false;
     }
 
-    /** Returns whether {@code atom} had the opposite value. */
-    private static boolean putValue(Map<Atom, Boolean> values, Atom atom, boolean value) {
-        return Objects.equals(values.put(atom, value), !value);
-    }
-
-    private static List<Literal> appendLiteral(List<Literal> literals, Atom atom, boolean isPositive) {
-        List<Literal> extended = new ArrayList<>(literals);
-        extended.add(new Literal(atom, isPositive));
-        return extended;
-    }
-
-    private boolean checkPath(WorldSet worlds, Atom atom, IntList edges) {
-        Adjacency adjacency = facts.getModel().getAdjacency();
+    private static boolean checkPath(WorldSet worlds, Atom atom, IntList edges) {
+        Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
         int node = atom.start();
         for (int edge : edges.toIntArray()) {
             if (edge < adjacency.getFirstEdge(node)
@@ -132,22 +107,18 @@ public final class ProofChecker {
 
     /** Returns true only if the atom of {@code cut} is false in all {@code worlds} that satisfy {@code assumptions}. */
     public static boolean checkCut(
-            WorldSet worlds, List<Literal> assumptions, Step.Cut cut, Traversal traversal, long stepLimit) {
+            WorldSet worlds, Collection<Literal> assumptions, Step.Cut cut, Traversal traversal, long stepLimit) {
         Atom atom = cut.atom();
+        Barrier barrier = Barrier.deriveFrom(assumptions, atom, worlds);
         if (cut.isFromTarget()) {
             IntList targets = atom.isConnection()
                     ? IntList.of(atom.target())
                     : worlds.getFacts().listCarrierNodes(atom.features());
-            Barrier barrier =
-                    atom.isConnection() ? Barrier.deriveFrom(assumptions, atom.frame(), atom.target()) : Barrier.NONE;
             return targets != null
                     && traversal.visitRegion(
                             worlds, atom.frame(), targets, barrier, stepLimit, node -> node != atom.start());
         }
-        Barrier barrier = Barrier.deriveFrom(assumptions, atom.frame(), atom.start());
-        if (!atom.isConnection() && (atom.features() & ~barrier.features()) == 0) {
-            return true;
-        }
+        // If no feature remains, the barrier includes the start, and no node is visited.
         Atom remainder = atom.withoutFeatures(barrier.features());
         return traversal.visitRegion(
                 worlds,
@@ -158,22 +129,76 @@ public final class ProofChecker {
                 node -> !worlds.isTarget(remainder, node, Truth.UNCERTAIN));
     }
 
-    private boolean isFalse(Formula part, Map<Atom, Boolean> values) {
-        return switch (part) {
-            case Literal(Atom atom, boolean isPositive) -> Objects.equals(values.get(atom), !isPositive);
-            case Junction(boolean isAll, List<Formula> operands) -> {
-                for (Formula operand : operands) {
-                    if (isFalse(operand, values) == isAll) {
-                        yield isAll;
-                    }
-                }
-                yield !isAll;
+    private boolean isFalse(Formula formula, Set<Literal> falseLiterals, Set<Literal> trueLiterals) {
+        if (formula instanceof Literal literal) {
+            return falseLiterals.contains(literal) || trueLiterals.contains(literal.negate());
+        }
+        Junction junction = expandFormula(formula);
+        for (Formula operand : junction.operands()) {
+            if (isFalse(operand, falseLiterals, trueLiterals) == junction.isAll()) {
+                return junction.isAll();
             }
-            case Quantifier quantifier -> {
-                IntList elements = domains.get(quantifier.domain());
-                yield elements != null
-                        && isFalse(expansions.computeIfAbsent(quantifier, key -> key.expandOver(elements)), values);
-            }
+        }
+        return !junction.isAll();
+    }
+
+    /** Adds literals that hold in every world that satisfies {@code formula}. */
+    private Set<Literal> collectRequired(Formula formula, Set<Literal> literals) {
+        if (formula instanceof Literal literal) {
+            literals.add(literal);
+            return literals;
+        }
+        Junction junction = expandFormula(formula);
+        if (junction.isAll()
+                || junction.operands().stream()
+                                .filter(operand -> !operand.isConstant(false))
+                                .count()
+                        == 1) {
+            junction.operands().forEach(operand -> collectRequired(operand, literals));
+        }
+        return literals;
+    }
+
+    /** Returns formulas whose disjunction follows from {@code formula}. Their operands keep their indices. */
+    private List<Formula> splitFormula(Formula formula, IntList operandIndices) {
+        Junction junction = expandFormula(formula);
+        List<Formula> operands = junction.operands();
+        if (!operandIndices.isEmpty()) {
+            int index = operandIndices.getInt(0);
+            return splitFormula(operands.get(index), operandIndices.subList(1, operandIndices.size())).stream()
+                    .map(part -> replaceOperand(junction.isAll(), operands, index, part))
+                    .toList();
+        }
+        return junction.isAll()
+                ? List.of(formula)
+                : IntStream.range(0, operands.size())
+                        .mapToObj(index -> replaceOperand(
+                                false, Collections.nCopies(index + 1, Formula.of(false)), index, operands.get(index)))
+                        .toList();
+    }
+
+    private static Formula replaceOperand(boolean isAll, List<Formula> operands, int index, Formula operand) {
+        List<Formula> replaced = new ArrayList<>(operands);
+        replaced.set(index, operand);
+        return new Junction(isAll, replaced);
+    }
+
+    /** Returns a junction that follows from {@code formula}: the constant true for a quantifier without elements yet. */
+    private Junction expandFormula(Formula formula) {
+        return switch (formula) {
+            case Junction junction -> junction;
+            case Formula.Deferred deferred -> new Junction(true, List.of(deferred.getFormula()));
+            case Quantifier quantifier
+            when domains.containsKey(quantifier.getDomain()) ->
+                expansions.computeIfAbsent(
+                        quantifier,
+                        unused -> new Junction(
+                                quantifier.isAll(),
+                                requireNonNull(domains.get(quantifier.getDomain()))
+                                        .intStream()
+                                        .mapToObj(quantifier::createBody)
+                                        .toList()));
+            default -> new Junction(true, List.of());
         };
     }
 }

@@ -13,6 +13,6 @@ public enum Truth {
 
     /** With {@code bound} TRUE this selects the certain graph, and with UNCERTAIN the possible graph. */
     public boolean isAtLeast(Truth bound) {
-        return compareTo(bound) >= 0;
+        return this == TRUE || this == bound || bound == FALSE;
     }
 }

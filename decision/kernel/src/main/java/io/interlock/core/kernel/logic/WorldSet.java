@@ -1,10 +1,13 @@
 package io.interlock.core.kernel.logic;
 
 import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.HOLD;
+import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 import static io.interlock.core.kernel.network.Feature.REPORTED_LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
+import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
 
 import io.interlock.core.kernel.network.Facts;
@@ -15,8 +18,8 @@ import io.interlock.core.model.Adjacency;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +30,16 @@ public final class WorldSet {
     private final Adjacency adjacency;
     private final Int2ObjectMap<Truth> assignment;
 
-    /** If not null, the closed ones of the devices that only a permit makes uncertain. */
-    private final @Nullable IntSet closedDevices;
+    private final Step.@Nullable Selection selection;
 
     public WorldSet(Facts facts) {
         this(facts, Int2ObjectMaps.emptyMap(), null);
     }
 
-    private WorldSet(Facts facts, Int2ObjectMap<Truth> assignment, @Nullable IntSet closedDevices) {
+    private WorldSet(Facts facts, Int2ObjectMap<Truth> assignment, Step.@Nullable Selection selection) {
         this.facts = facts;
         this.assignment = assignment;
-        this.closedDevices = closedDevices;
+        this.selection = selection;
         featureIndex = facts.getFeatureIndex();
         adjacency = facts.getModel().getAdjacency();
     }
@@ -46,12 +48,15 @@ public final class WorldSet {
     public WorldSet withValues(IntList points, boolean isActive) {
         Int2ObjectMap<Truth> extended = new Int2ObjectOpenHashMap<>(assignment);
         points.forEach(point -> extended.putIfAbsent(point, Truth.of(isActive)));
-        return new WorldSet(facts, extended, closedDevices);
+        return new WorldSet(facts, extended, selection);
     }
 
-    /** Returns the worlds in which, of the permitted devices with a known reading, just {@code closedDevices} are closed. */
-    public static WorldSet ofPermitPositions(Facts facts, IntList closedDevices) {
-        return new WorldSet(facts, Int2ObjectMaps.emptyMap(), new IntOpenHashSet(closedDevices));
+    public static WorldSet ofSelection(Facts facts, Step.Selection selection) {
+        return new WorldSet(facts, Int2ObjectMaps.emptyMap(), selection);
+    }
+
+    public IntList listAssignedPoints() {
+        return new IntArrayList(assignment.keySet());
     }
 
     public Facts getFacts() {
@@ -68,10 +73,14 @@ public final class WorldSet {
         if (value != Truth.UNCERTAIN) {
             return value;
         }
-        boolean isUnknown = frame.mode() == Mode.WORLD && (status & Status.UNKNOWN) != 0;
-        return closedDevices == null || isUnknown
-                ? assignment.getOrDefault(point, value)
-                : Truth.of(closedDevices.contains(point));
+        boolean isUnknown = (status & Status.UNKNOWN) != 0 && frame.mode().getValue(Status.UNKNOWN) == Truth.UNCERTAIN;
+        if (selection instanceof Step.PermitPositions(IntSet closedDevices) && !isUnknown) {
+            return Truth.of(closedDevices.contains(point));
+        }
+        if (selection instanceof Step.UnknownValues(IntSet activePoints) && frame.mode() == Mode.UNKNOWN_SELECTED) {
+            value = (activePoints.contains(point) ? Mode.UNKNOWN_ACTIVE : Mode.UNKNOWN_INACTIVE).getValue(status);
+        }
+        return value != Truth.UNCERTAIN ? value : assignment.getOrDefault(point, value);
     }
 
     public Truth getEdgeValue(Frame frame, int edge) {
@@ -99,7 +108,13 @@ public final class WorldSet {
                 }
             }
         }
-        return (features & (EARTH | REPORTED_EARTH | HOLD)) != 0 && (facts.getTagFeatures(node) & features) != 0;
+        if ((features & UNHELD_LOAD) != 0
+                && (featureIndex.getFixedFeatures(node) & LOAD) != 0
+                && (facts.getTagFeatures(node) & HELD_LOAD) == 0) {
+            return true;
+        }
+        return (features & (EARTH | REPORTED_EARTH | HOLD | HELD_LOAD)) != 0
+                && (facts.getTagFeatures(node) & features) != 0;
     }
 
     /** Returns whether "{@code point} gives its nodes one of {@code features}" has at least the value {@code bound}. */

@@ -2,15 +2,19 @@ package io.interlock.core.kernel.network;
 
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.HOLD;
+import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A read-only view of a {@link NetworkState}, and the only input of a proof besides the model. */
 public final class Facts {
+    private static final int IMPOSSIBLE_STATUS = -1;
+
     private final NetworkState state;
     private final @Nullable OutstandingCommand retainingPermit;
     private final int replacedDevice;
@@ -37,6 +41,10 @@ public final class Facts {
 
     public Facts withRetainedReadings(OutstandingCommand permit) {
         return new Facts(state, permit, replacedDevice, replacedStatus, recorder);
+    }
+
+    public Facts withCurrentReadings() {
+        return new Facts(state, null, replacedDevice, replacedStatus, recorder);
     }
 
     /** Returns a view in which {@code device}, and no other, has a {@code status} that may differ from the state's. */
@@ -74,9 +82,14 @@ public final class Facts {
         return getStatus(state.getNodeKey(node));
     }
 
-    /** Returns all nodes that can have one of {@code features}, or null unless only portable earths give them. */
+    /** Returns all nodes that can have one of {@code features}, or null unless portable earths are the only such nodes. */
     public @Nullable IntList listCarrierNodes(int features) {
-        if ((features & (getFeatureIndex().getModelFeatures() | HOLD)) != 0) {
+        if (features == HOLD && getStatus(state.getAnyHoldKey()) == 0) {
+            return IntList.of();
+        }
+        int absentFeatures =
+                (EARTH | REPORTED_EARTH | LIVE_SENSOR) & ~getFeatureIndex().getModelFeatures();
+        if ((features & ~absentFeatures) != 0) {
             return null;
         }
         if ((features & (EARTH | REPORTED_EARTH)) == 0) {
@@ -86,6 +99,14 @@ public final class Facts {
             recorder.recordEarthedNodes(state.getEarthedNodes());
         }
         return state.getEarthedNodes();
+    }
+
+    /** Returns the switches in travel. No support can express that there are no others. */
+    public IntStream streamTravelingDevices() {
+        if (recorder != null) {
+            recorder.recordStatus(state.getAnyHoldKey(), IMPOSSIBLE_STATUS);
+        }
+        return state.streamTravelingDevices();
     }
 
     IntList getEarthedNodes() {

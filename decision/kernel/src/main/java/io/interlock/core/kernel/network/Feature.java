@@ -11,25 +11,30 @@ public final class Feature {
     public static final int REPORTED_EARTH = 1 << 1;
 
     public static final int HOLD = 1 << 2;
-    public static final int SOURCE = 1 << 3;
-    public static final int LOAD = 1 << 4;
+
+    /** A {@link #LOAD} that no switch can separate from a held section. */
+    public static final int HELD_LOAD = 1 << 3;
+
+    public static final int UNHELD_LOAD = 1 << 4;
+    public static final int SOURCE = 1 << 5;
+    public static final int LOAD = 1 << 6;
 
     /** A {@link #LOAD} that is not a shunt. */
-    public static final int CUSTOMER = 1 << 5;
+    public static final int CUSTOMER = 1 << 7;
 
     /** An end of a line or transformer. */
-    public static final int BRANCH = 1 << 6;
+    public static final int BRANCH = 1 << 8;
 
-    public static final int LIVE_SENSOR = 1 << 7;
+    public static final int LIVE_SENSOR = 1 << 9;
 
     /** A terminal of a disconnector whose reading is unknown, whatever its position in a world. */
-    public static final int UNKNOWN_DISCONNECTOR = 1 << 8;
+    public static final int UNKNOWN_DISCONNECTOR = 1 << 10;
 
     /** An {@link #UNKNOWN_DISCONNECTOR} with a fresh in-travel reading. */
-    public static final int TRAVELING_DISCONNECTOR = 1 << 9;
+    public static final int TRAVELING_DISCONNECTOR = 1 << 11;
 
     /** A {@link #LIVE_SENSOR} that reads LIVE. */
-    public static final int REPORTED_LIVE_SENSOR = 1 << 10;
+    public static final int REPORTED_LIVE_SENSOR = 1 << 12;
 
     /** The highest flag. */
     public static final int LAST = REPORTED_LIVE_SENSOR;
@@ -40,4 +45,12 @@ public final class Feature {
     public static final int INFEED = VOLTAGE | LOAD;
 
     private Feature() {}
+
+    /** Returns {@code features} with those that are special cases of them. */
+    public static int addSpecialCases(int features) {
+        return features
+                | ((features & EARTH) == 0 ? NONE : REPORTED_EARTH)
+                | ((features & LIVE_SENSOR) == 0 ? NONE : REPORTED_LIVE_SENSOR)
+                | ((features & LOAD) == 0 ? NONE : UNHELD_LOAD);
+    }
 }

@@ -1,6 +1,7 @@
 package io.interlock.core.kernel.network;
 
 import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.HOLD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
@@ -9,12 +10,15 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,7 @@ public class NetworkState {
     private final RetainedReadings retainedReadings;
     private final BitSet outOfServiceSensors = new BitSet();
     private final BitSet taggedDevices = new BitSet();
+    private final IntSet travelingDevices = new IntOpenHashSet();
     private final Int2ObjectMap<List<OutstandingCommand>> outstandingByDevice = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<List<String>> portableEarthsByNode = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<List<Hold>> holdsBySection = new Int2ObjectOpenHashMap<>();
@@ -52,7 +57,7 @@ public class NetworkState {
         featureIndex = new FeatureIndex(model);
         retainedReadings = new RetainedReadings();
         readings = new byte[model.getPoints().size()];
-        statuses = new byte[readings.length + model.getNodes().size()];
+        statuses = new byte[readings.length + model.getNodes().size() + 1];
         Arrays.fill(readings, (byte) Reading.NEVER_REPORTED.ordinal());
         Arrays.fill(statuses, 0, readings.length, (byte) Status.UNKNOWN);
     }
@@ -65,6 +70,7 @@ public class NetworkState {
         statuses = original.statuses.clone();
         outOfServiceSensors.or(original.outOfServiceSensors);
         taggedDevices.or(original.taggedDevices);
+        travelingDevices.addAll(original.travelingDevices);
         outstandingByDevice.putAll(original.outstandingByDevice);
         portableEarthsByNode.putAll(original.portableEarthsByNode);
         holdsBySection.putAll(original.holdsBySection);
@@ -80,6 +86,11 @@ public class NetworkState {
     }
 
     public final void setReading(int point, Reading reading) {
+        if (reading.isInTravel() && model.isSwitch(point)) {
+            travelingDevices.add(point);
+        } else if (getReading(point).isInTravel()) {
+            travelingDevices.remove(point);
+        }
         readings[point] = (byte) reading.ordinal();
         updatePoint(point);
     }
@@ -142,7 +153,15 @@ public class NetworkState {
     /** The first node of a held section has the feature {@link Feature#HOLD}. */
     public final void setHolds(int section, List<Hold> holds) {
         storeList(holdsBySection, section, holds);
-        setTagFeatures(model.getSectionNodes(section).getInt(0), HOLD, !holds.isEmpty());
+        int firstNode = model.getSectionNodes(section).getInt(0);
+        setTagFeatures(firstNode, HOLD, !holds.isEmpty());
+        IntSet nodes = InseparableNodes.findAround(model, firstNode);
+        boolean isHeld = nodes.intStream().anyMatch(node -> holdsBySection.containsKey(model.getNodeSection(node)));
+        nodes.forEach(node -> setTagFeatures(
+                node, HELD_LOAD, isHeld && !model.getNodeLoads(node).isEmpty()));
+        if (holdsBySection.size() <= 1) {
+            setStatus(getAnyHoldKey(), holdsBySection.size());
+        }
     }
 
     /** Returns whether {@code device} has a do-not-operate tag. */
@@ -187,8 +206,17 @@ public class NetworkState {
         return featureIndex;
     }
 
+    final IntStream streamTravelingDevices() {
+        return travelingDevices.intStream().sorted();
+    }
+
     final int getNodeKey(int node) {
         return readings.length + node;
+    }
+
+    /** Returns the key whose status says whether any hold exists. */
+    final int getAnyHoldKey() {
+        return statuses.length - 1;
     }
 
     final int getStatus(int key) {
@@ -196,7 +224,7 @@ public class NetworkState {
     }
 
     /** Returns the nodes with a portable earth. */
-    final IntList getEarthedNodes() {
+    public final IntList getEarthedNodes() {
         return earthedNodes;
     }
 

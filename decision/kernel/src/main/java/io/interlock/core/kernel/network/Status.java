@@ -32,4 +32,9 @@ public final class Status {
         }
         return status;
     }
+
+    /** Returns whether the reading is unknown for another cause than travel. */
+    public static boolean isSilent(int status) {
+        return (status & (UNKNOWN | IN_TRAVEL)) == UNKNOWN;
+    }
 }

@@ -1,6 +1,6 @@
 package io.interlock.core.kernel.network;
 
-import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +16,13 @@ public final class Support {
 
     /** Collects the reads of one check. */
     public static final class Recorder {
-        private final Int2IntLinkedOpenHashMap statusesByKey = new Int2IntLinkedOpenHashMap();
+        private final IntList keys = new IntArrayList();
+        private final IntList statuses = new IntArrayList();
         private @Nullable IntList earthedNodes;
 
         void recordStatus(int key, int status) {
-            statusesByKey.put(key, status);
+            keys.add(key);
+            statuses.add(status);
         }
 
         void recordEarthedNodes(IntList nodes) {
@@ -29,12 +31,12 @@ public final class Support {
     }
 
     public Support(Recorder recorder) {
-        keys = recorder.statusesByKey.keySet().toIntArray();
-        statuses = recorder.statusesByKey.values().toIntArray();
+        keys = recorder.keys.toIntArray();
+        statuses = recorder.statuses.toIntArray();
         earthedNodes = recorder.earthedNodes;
     }
 
-    /** Returns the keys in the order of their first read. */
+    /** Returns the key of each read. */
     public IntList getKeys() {
         return new IntImmutableList(keys);
     }

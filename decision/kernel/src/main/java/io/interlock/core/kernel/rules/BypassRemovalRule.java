@@ -4,10 +4,10 @@ import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.network.Feature.INFEED;
+import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
-import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
 import io.interlock.core.kernel.logic.Domain;
 import io.interlock.core.kernel.logic.Formula;
@@ -28,7 +28,7 @@ public record BypassRemovalRule() implements Rule {
                 ? new Formula.Quantifier(
                         false,
                         getDomain(movement),
-                        device -> newlyLoads(movement, scope, device, Mode.UNKNOWN_INACTIVE, Mode.UNKNOWN_ACTIVE))
+                        device -> Mode.requireForAllUnknowns(mode -> newlyLoads(movement, scope, device, mode)))
                 : Formula.of(false);
     }
 
@@ -41,24 +41,23 @@ public record BypassRemovalRule() implements Rule {
                 Feature.NONE);
     }
 
-    /** The needed paths exist in mode {@code lower}, and the others are absent in {@code upper}. */
-    public static Formula newlyLoads(Movement opening, RuleScope scope, int device, Mode lower, Mode upper) {
-        DisconnectorDuty duty = DisconnectorDuty.of(scope, device, opening.getFrameBefore());
-        Frame certain = opening.getFrameAfter().withPosition(device, false).withMode(lower);
-        Frame possible = certain.withMode(upper);
-        // The bypass joined both sides, so a source on one side explains the live sensors of the other.
-        Movement.SidedFormula mayLoseOnlyVoltage = (near, far) -> allOf(
-                not(certain.reaches(far, SOURCE | LOAD)),
-                possible.reaches(near, SOURCE),
-                anyOf(
-                        certain.reaches(near, SOURCE),
-                        not(possible.connects(near, far)),
-                        allOf(not(certain.reaches(near, LOAD)), not(certain.connects(near, far)))));
+    /** Returns the violation for the disconnector {@code device} in one world. */
+    public static Formula newlyLoads(Movement opening, RuleScope scope, int device, Mode mode) {
+        DisconnectorDuty duty =
+                DisconnectorDuty.of(scope, device, opening.getFrameBefore().withMode(mode));
+        Frame after = opening.getFrameAfter().withPosition(device, false).withMode(mode);
+        // The bypass joined both sides, so a source on either side explains all live sensors.
+        Formula lacksSource = allOf(not(after.reaches(duty.node1(), SOURCE)), not(after.reaches(duty.node2(), SOURCE)));
         return allOf(
-                duty.isBypassed(opening.getFrameBefore().withMode(lower)),
-                not(duty.isBypassed(possible)),
-                duty.carriesLoad(node -> certain.reaches(node, VOLTAGE), node -> certain.reaches(node, INFEED)),
-                not(duty.matchEitherSide(mayLoseOnlyVoltage)));
+                duty.isBypassed(duty.before()),
+                not(duty.isBypassed(after)),
+                anyOf(
+                        duty.carriesLoad(
+                                node -> after.reaches(node, SOURCE), node -> after.reaches(node, SOURCE | LOAD)),
+                        allOf(
+                                duty.carriesLoad(
+                                        node -> after.reaches(node, LIVE_SENSOR), node -> after.reaches(node, INFEED)),
+                                lacksSource)));
     }
 
     @Override

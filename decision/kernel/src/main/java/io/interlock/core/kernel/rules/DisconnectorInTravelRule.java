@@ -15,6 +15,7 @@ import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.network.Feature;
+import java.util.function.Supplier;
 
 /**
  * A close newly puts under load a disconnector that has a fresh in-travel reading, or that is unknown and reached from a
@@ -31,45 +32,50 @@ record DisconnectorInTravelRule() implements Rule {
         // A close changes a duty only by bringing a source or load to a side that has no source.
         Movement.SidedFormula feedsSide = (near, far) -> allOf(
                 before.reaches(far, INFEED), not(before.withMode(Mode.CERTAIN).reaches(near, SOURCE)));
-        Formula loadsUnknown = movement.matchEitherSide((near, far) -> bay.exists(
-                near,
-                UNKNOWN_DISCONNECTOR,
-                Feature.NONE,
-                device -> allOf(
-                        bay.withPosition(device, true)
-                                .connects(near, scope.model().getNode1(device)),
-                        movement.matchEitherSide(
-                                (fed, feeding) -> newlyLoads(movement, scope, device, fed, feeding)))));
-        Formula loadsTraveling = movement.matchEitherSide((near, far) -> allOf(
-                feedsSide.createFormula(near, far),
-                before.exists(
-                        near,
-                        TRAVELING_DISCONNECTOR,
-                        SOURCE,
-                        device -> newlyLoads(movement, scope, device, near, far))));
-        return anyOf(allOf(movement.matchEitherSide(feedsSide), loadsUnknown), loadsTraveling);
+        Formula loadsUnknown =
+                movement.matchEitherSide((near, far) -> bay.exists(near, UNKNOWN_DISCONNECTOR, Feature.NONE, device -> {
+                    DisconnectorDuty duty = DisconnectorDuty.of(scope, device, before);
+                    return lacksBypassAnd(
+                            movement,
+                            duty,
+                            () -> allOf(
+                                    bay.withPosition(device, true).connects(near, duty.node1()),
+                                    movement.matchEitherSide((fed, feeding) -> startsCurrent(duty, fed, feeding))));
+                }));
+        Formula loadsTraveling = movement.matchEitherSide((fed, feeding) -> Formula.withShortcut(
+                feedsSide.createFormula(fed, feeding), before.exists(fed, TRAVELING_DISCONNECTOR, SOURCE, device -> {
+                    DisconnectorDuty duty = DisconnectorDuty.of(scope, device, before);
+                    return lacksBypassAnd(movement, duty, () -> startsCurrent(duty, fed, feeding));
+                })));
+        return anyOf(Formula.withShortcut(movement.matchEitherSide(feedsSide), loadsUnknown), loadsTraveling);
+    }
+
+    /** {@code current} implies that each side of the disconnector has an infeed after the close. */
+    private static Formula lacksBypassAnd(Movement close, DisconnectorDuty duty, Supplier<Formula> current) {
+        Frame after = close.getFrameAfter().withPosition(duty.device(), false);
+        return allOf(
+                not(duty.isBypassed(after)),
+                Formula.withShortcut(
+                        allOf(after.reaches(duty.node1(), INFEED), after.reaches(duty.node2(), INFEED)),
+                        Formula.defer(current)));
     }
 
     /** The close joins {@code feeding} to {@code fed}, which is on a side of the disconnector that is not energized. */
-    private static Formula newlyLoads(Movement close, RuleScope scope, int device, int fed, int feeding) {
-        DisconnectorDuty duty = DisconnectorDuty.of(scope, device, close.getFrameBefore());
+    private static Formula startsCurrent(DisconnectorDuty duty, int fed, int feeding) {
         Frame open = duty.getOpenFrame();
-        Movement.SidedFormula startsCurrent = (near, far) -> {
-            // The fed side gains its first source or load; or it gains a voltage, which drives a dead load or a loop.
-            Formula gainsInfeed = allOf(
-                    duty.hasSourceOrLoad(far),
-                    duty.hasSourceOrLoad(feeding),
-                    not(duty.hasSourceOrLoad(fed)),
-                    anyOf(duty.isEnergized(far), duty.isEnergized(feeding)));
-            Formula gainsVoltage = allOf(
-                    anyOf(allOf(open.reaches(far, LOAD), not(duty.isEnergized(far))), open.connects(fed, far)),
-                    duty.isEnergized(feeding));
-            return allOf(anyOf(gainsInfeed, gainsVoltage), open.connects(fed, near));
+        Movement.SidedFormula completesCircuit = (near, far) -> {
+            // The feeding side brings a voltage for a dead load or a loop; or the first source or load for a live far
+            // side.
+            Formula bringsVoltage = allOf(
+                    duty.isEnergized(feeding),
+                    anyOf(allOf(open.reaches(far, LOAD), not(duty.isEnergized(far))), open.connects(fed, far)));
+            Formula bringsLoad = allOf(
+                    duty.isEnergized(far),
+                    not(open.reaches(fed, LOAD)),
+                    anyOf(open.reaches(feeding, LOAD), duty.isEnergized(feeding)));
+            return allOf(anyOf(bringsVoltage, bringsLoad), open.connects(fed, near));
         };
         return allOf(
-                not(open.connects(fed, feeding)),
-                not(duty.isEnergized(fed)),
-                not(duty.isBypassed(close.getFrameAfter())),
-                duty.matchEitherSide(startsCurrent));
+                not(open.connects(fed, feeding)), not(duty.isEnergized(fed)), duty.matchEitherSide(completesCircuit));
     }
 }

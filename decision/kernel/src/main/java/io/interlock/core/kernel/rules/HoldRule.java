@@ -4,9 +4,11 @@ import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.HOLD;
 import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
 import io.interlock.core.kernel.logic.Formula;
@@ -24,18 +26,12 @@ import java.util.function.IntFunction;
  * section is isolated, and opening a switch separates it from a closed earth.
  */
 record HoldRule() implements Rule {
-    /** For a load-breaking device, the loss of an earth counts only if it holds at both extremes of the unknown readings. */
+    /** For a load-breaking device, the loss of an earth counts only if it holds for every value of the unknown readings. */
     @Override
     public Formula defineViolation(Movement movement, RuleScope scope) {
-        return movement.isOpening()
-                ? allOf(
-                        removesEarth(movement, scope, Mode.UNKNOWN_INACTIVE),
-                        removesEarth(movement, scope, Mode.UNKNOWN_ACTIVE))
-                : defineEndangerment(movement, scope);
-    }
-
-    @Override
-    public Formula defineEndangerment(Movement movement, RuleScope scope) {
+        if (movement.isOpening()) {
+            return Mode.requireForAllUnknowns(mode -> removesEarth(movement, scope, mode));
+        }
         if (!movement.isClose()) {
             return removesEarth(movement, scope, Mode.WORLD);
         }
@@ -57,6 +53,11 @@ record HoldRule() implements Rule {
                         movement.matchEitherSide((near, far) -> reachesIsolatedHold(zone, zone, near, scope)));
     }
 
+    @Override
+    public Formula defineOpeningEndangerment(Movement opening, RuleScope scope) {
+        return removesEarth(opening, scope, Mode.WORLD);
+    }
+
     private static Formula removesEarth(Movement movement, RuleScope scope, Mode mode) {
         Frame after = movement.getFrameAfter().withMode(mode);
         Frame zone = movement.getFrameBefore().withView(View.ISOLATION).withMode(mode);
@@ -72,12 +73,15 @@ record HoldRule() implements Rule {
     private static Formula reachesIsolatedHold(Frame frame, Frame zone, int node, RuleScope scope) {
         IntFunction<Formula> lacksSeparableLoad = held -> allOf(
                 frame.connects(node, held), not(zone.reachesExcept(node, LOAD, scope.findBoundaryLoadNodes(held))));
+        if (scope.heldNode() != IdIndex.ABSENT) {
+            return allOf(lacksSeparableLoad.apply(scope.heldNode()), not(zone.reaches(node, SOURCE)));
+        }
         return allOf(
-                reachesHold(frame, node, scope),
-                not(zone.reaches(node, SOURCE)),
-                scope.heldNode() == IdIndex.ABSENT
-                        ? frame.exists(node, HOLD, SOURCE, lacksSeparableLoad)
-                        : lacksSeparableLoad.apply(scope.heldNode()));
+                frame.reaches(node, HOLD),
+                not(zone.reaches(node, SOURCE | UNHELD_LOAD)),
+                anyOf(
+                        not(zone.reaches(node, LOAD)),
+                        frame.exists(node, HELD_LOAD, SOURCE | UNHELD_LOAD, lacksSeparableLoad)));
     }
 
     private static Formula reachesHold(Frame frame, int node, RuleScope scope) {

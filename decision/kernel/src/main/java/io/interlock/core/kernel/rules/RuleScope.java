@@ -1,12 +1,8 @@
 package io.interlock.core.kernel.rules;
 
-import io.interlock.core.kernel.logic.Truth;
-import io.interlock.core.kernel.logic.View;
-import io.interlock.core.model.Adjacency;
+import io.interlock.core.kernel.network.InseparableNodes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
@@ -22,17 +18,7 @@ public record RuleScope(GridModel model, IntSet waivedLoadNodes, int heldNode) {
 
     /** Returns the nodes with a load that no switch can separate from {@code node}. */
     public IntSet findBoundaryLoadNodes(int node) {
-        Adjacency adjacency = model.getAdjacency();
-        IntSet nodes = IntOpenHashSet.of(node);
-        for (IntArrayList stack = IntArrayList.of(node); !stack.isEmpty(); ) {
-            int current = stack.popInt();
-            for (int edge = adjacency.getFirstEdge(current); edge < adjacency.getFirstEdge(current + 1); edge++) {
-                if (View.WITHOUT_SWITCHES.getValue(adjacency.getKind(edge)) == Truth.TRUE
-                        && nodes.add(adjacency.getTarget(edge))) {
-                    stack.push(adjacency.getTarget(edge));
-                }
-            }
-        }
+        IntSet nodes = InseparableNodes.findAround(model, node);
         nodes.removeIf(member -> model.getNodeLoads(member).isEmpty());
         return nodes;
     }

@@ -115,13 +115,18 @@ public sealed interface EntryContent {
      *
      * @param permit the permit that a decision issued, dispatched or voided
      * @param preempted the other permits that a decision voided
+     * @param proof what the kernel checked for a decision that issued or dispatched a permit
      */
     record Answer(
             Receipt receipt,
             @Nullable PermitRecord permit,
-            @SinceLevel(2) List<Permit> preempted) implements EntryContent {
+            @SinceLevel(2) List<Permit> preempted,
+
+            @SinceLevel(value = 2, omittable = true) @Nullable
+            EncodedProof proof)
+            implements EntryContent {
         public Answer(Receipt receipt, @Nullable PermitRecord permit) {
-            this(receipt, permit, List.of());
+            this(receipt, permit, List.of(), null);
         }
     }
 

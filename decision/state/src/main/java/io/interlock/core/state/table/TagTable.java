@@ -87,7 +87,10 @@ public final class TagTable {
         int target = findTarget(tag, grid.getCompiledModel());
         tags.compute(tag.id(), (id, previous) -> tag.owners().isEmpty() ? null : tag);
         switch (tag.kind()) {
-            case DO_NOT_OPERATE -> updateIndex(tagsByDevice, target, tag);
+            case DO_NOT_OPERATE -> {
+                updateIndex(tagsByDevice, target, tag);
+                grid.getTopology().setTagged(target, tagsByDevice.containsKey(target));
+            }
             case HOLD -> {
                 int section = grid.getModel().getNodeSection(target);
                 updateIndex(holdsBySection, section, tag);

@@ -1,0 +1,245 @@
+package io.interlock.core.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.kernel.Authorization;
+import io.interlock.core.kernel.Claim;
+import io.interlock.core.kernel.Judgment;
+import io.interlock.core.kernel.Prover;
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.prover.ProofSearch;
+import io.interlock.core.prover.Solution;
+import io.interlock.core.topology.CommandEffect;
+import io.interlock.core.topology.Preview;
+import io.interlock.core.topology.SectionSet;
+import io.interlock.core.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Lets the kernel judge a command with the help of the prover, and explains the result. Cheap to construct. */
+public final class CommandEvaluator {
+    /** The search steps for one rule, or for all conflicts, beyond those for the size of the grid. See journal/proofs.md. */
+    private static final long BASE_STEP_LIMIT = 600_000;
+
+    private static final long STEPS_PER_NODE = 4;
+
+    /** A check of a logged decision lacks the leader's cached proofs, and is not on the critical path. */
+    private static final long VERIFICATION_LIMIT_FACTOR = 10;
+
+    private final TopologyState state;
+    private final GridModel model;
+    private final RuleModes modes;
+    private final ReasonTexts texts;
+    private final long stepLimit;
+    private final @Nullable Map<ReasonCode, List<Step>> loggedProofs;
+
+    public CommandEvaluator(TopologyState state, RuleModes modes, ReadingAges ages) {
+        this(
+                state,
+                modes,
+                new ReasonTexts(state, ages),
+                BASE_STEP_LIMIT + STEPS_PER_NODE * state.getModel().getNodes().size(),
+                null);
+    }
+
+    private CommandEvaluator(
+            TopologyState state,
+            RuleModes modes,
+            ReasonTexts texts,
+            long stepLimit,
+            @Nullable Map<ReasonCode, List<Step>> loggedProofs) {
+        this.state = state;
+        this.modes = modes;
+        this.texts = texts;
+        this.stepLimit = stepLimit;
+        this.loggedProofs = loggedProofs;
+        model = state.getModel();
+    }
+
+    public CommandEvaluator withStepLimit(long newStepLimit) {
+        return new CommandEvaluator(state, modes, texts, newStepLimit, loggedProofs);
+    }
+
+    /** Returns an evaluator for a logged permit, which proves the command's own rules with {@code proofs} alone. */
+    public CommandEvaluator withLoggedProofs(Map<ReasonCode, List<Step>> proofs) {
+        return new CommandEvaluator(state, modes, texts, VERIFICATION_LIMIT_FACTOR * stepLimit, proofs);
+    }
+
+    /** Checks a new command without an override. */
+    public Verdict checkCommand(Command command) {
+        return checkCommand(command, null, List.of());
+    }
+
+    /**
+     * Checks a new command or a dispatch.
+     *
+     * @param permitId a permit of the same device that this decision dispatches or voids, or null
+     * @param overriddenReasons the findings that an approved override covers
+     */
+    public Verdict checkCommand(Command command, @Nullable String permitId, List<Reason> overriddenReasons) {
+        Movement movement = Movement.of(model, command);
+        ProofSearch search = new ProofSearch(
+                state.getWorkspace(), stepLimit, rule -> modes.getMode(rule, model, movement) == RuleMode.LOCKED);
+        Prover prover = loggedProofs == null ? search : claim -> selectProof(claim, search, loggedProofs);
+        Map<ReasonCode, IntSet> waivers = collectWaivers(overriddenReasons);
+        Judgment judgment = state.getKernel().judgeCommand(command, permitId, waivers, modes, prover);
+        ReasonFactory factory = new ReasonFactory(state, movement, texts, search);
+        if (judgment.deviceRefusal() != null) {
+            return new Verdict(
+                    List.of(factory.explainDevice(judgment.deviceRefusal(), permitId)), null, List.of(), List.of());
+        }
+        List<Reason> reasons = factory.explainViolations(judgment.violations(), modes);
+        Reason conflict = findBlockingConflict(judgment, movement, search, factory);
+        if (conflict != null) {
+            reasons.add(conflict);
+        }
+        // Beside a certain refusal, an undecided finding says nothing.
+        if (loggedProofs == null
+                && reasons.stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED && !reason.undecided())) {
+            reasons.removeIf(Reason::undecided);
+        }
+        Authorization authorization = conflict == null ? judgment.authorization() : null;
+        return new Verdict(
+                List.copyOf(reasons),
+                authorization == null ? null : new Verdict.Approval(authorization, search.getCommandProofs()),
+                conflict == null ? listPreemptions(judgment.conflicts(), search) : List.of(),
+                new CommandNotes(state, movement, texts, search).listNotes(modes, reasons));
+    }
+
+    /** Returns the rules that closing an earthing switch at {@code node} would violate. */
+    public List<Reason> checkPortableEarth(int node) {
+        ProofSearch search = new ProofSearch(state.getWorkspace(), stepLimit);
+        return new ReasonFactory(state, Movement.ofPortableEarth(node), texts, search)
+                .explainViolations(state.getKernel().judgePortableEarth(node, modes, search), modes);
+    }
+
+    /** Returns a dispatched command that could violate a hold on {@code section}, or null. */
+    public @Nullable OutstandingCommand findHoldViolator(int section) {
+        return findHoldViolator(
+                section,
+                state.listOutstanding().stream()
+                        .filter(OutstandingCommand::isDispatched)
+                        .toList());
+    }
+
+    /** Returns whether {@code command}, which has no permit, could violate a hold on {@code section}. */
+    public boolean violatesHold(Command command, int section) {
+        return findHoldViolator(section, List.of(OutstandingCommand.ofIssued("", "", command))) != null;
+    }
+
+    private @Nullable OutstandingCommand findHoldViolator(int section, List<OutstandingCommand> commands) {
+        return state.getKernel()
+                .findHoldViolator(
+                        model.getSectionNodes(section).getInt(0),
+                        commands,
+                        new ProofSearch(state.getWorkspace(), stepLimit));
+    }
+
+    /** Returns the sections whose versions a permit for {@code command} records. */
+    public SectionSet findAffectedSections(Command command) {
+        return new CommandEffect(state, command).getAffectedSections();
+    }
+
+    /** Returns the color changes and the lost loads of {@code command}. */
+    public Preview previewCommand(Command command) {
+        if (state.getReading(command.device()) == (command.isClose() ? Reading.CLOSED : Reading.OPEN)) {
+            return new Preview(List.of(), List.of());
+        }
+        return new CommandEffect(state, command).createPreview();
+    }
+
+    /** Says why the command of {@code approval} is permitted. */
+    public PermitBasis explainApproval(Verdict.Approval approval) {
+        return new BasisFactory(state, texts).explainApproval(approval);
+    }
+
+    /** Proofs of overrides and of the absence of conflicts are not logged, so {@code search} finds them again. */
+    private static List<Step> selectProof(Claim claim, ProofSearch search, Map<ReasonCode, List<Step>> proofs) {
+        return claim.kind() == Claim.Kind.COMMAND_PASSES
+                ? proofs.getOrDefault(claim.rule(), List.of())
+                : search.findProof(claim);
+    }
+
+    private Map<ReasonCode, IntSet> collectWaivers(List<Reason> overriddenReasons) {
+        Map<ReasonCode, IntSet> waivers = new EnumMap<>(ReasonCode.class);
+        for (Reason reason : overriddenReasons) {
+            IntSet loads = IntOpenHashSet.toSet(reason.loads().stream()
+                    .mapToInt(model.getLoads()::findIndex)
+                    .filter(load -> load != IdIndex.ABSENT));
+            waivers.put(
+                    reason.code(),
+                    IntOpenHashSet.toSet(loads.intStream()
+                            .map(load -> model.getNodes()
+                                    .findIndex(model.getDefinition()
+                                            .loads()
+                                            .get(load)
+                                            .node()))
+                            .filter(node -> loads.containsAll(ReasonFactory.getLoads(model, reason.code(), node)))));
+        }
+        return waivers;
+    }
+
+    private @Nullable Reason findBlockingConflict(
+            Judgment judgment, Movement movement, ProofSearch search, ReasonFactory factory) {
+        Claim blocking = null;
+        for (Claim claim : judgment.conflicts()) {
+            if (!claim.isPreemptedBy(movement) && (blocking == null || !search.isUndecided(claim))) {
+                blocking = claim;
+            }
+        }
+        if (blocking != null || loggedProofs != null) {
+            return blocking == null ? null : factory.explainConflict(blocking, false);
+        }
+        // An ISSUED permit blocks an opening only if the conflict holds for every value of the unknown readings.
+        for (Claim claim : judgment.conflicts()) {
+            Facts current = claim.facts().withCurrentReadings();
+            if (!search.isUndecided(claim)
+                    && (claim.rule().getRule().isDefinedOnOneWorld()
+                            ? search.holdsForAllUnknowns(joinGains(judgment, claim), current)
+                            : claim.rule().isOpeningRule()
+                                    && search.solveBriefly(claim.formula(), current) instanceof Solution.Witness)) {
+                return factory.explainConflict(claim, true);
+            }
+        }
+        return null;
+    }
+
+    /** A permit may gain a different rule for each value of the unknown readings. */
+    private static Formula joinGains(Judgment judgment, Claim first) {
+        return judgment.conflicts().stream()
+                .filter(claim -> Objects.equals(claim.permit(), first.permit())
+                        && claim.rule() != first.rule()
+                        && claim.rule().getRule().isDefinedOnOneWorld())
+                .map(Claim::formula)
+                .reduce(first.formula(), Formula::anyOf);
+    }
+
+    private static List<Verdict.Preemption> listPreemptions(List<Claim> conflicts, ProofSearch search) {
+        Map<String, Verdict.Preemption> preemptions = new TreeMap<>();
+        for (Claim claim : conflicts) {
+            String permitId = requireNonNull(claim.permit()).permitId();
+            preemptions.merge(
+                    permitId,
+                    new Verdict.Preemption(permitId, claim.rule(), search.isUndecided(claim)),
+                    (first, second) -> first.undecided() ? second : first);
+        }
+        return List.copyOf(preemptions.values());
+    }
+}

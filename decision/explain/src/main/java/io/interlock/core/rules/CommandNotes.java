@@ -1,0 +1,111 @@
+package io.interlock.core.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.rules.BypassRemovalRule;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.prover.ProofSearch;
+import io.interlock.core.prover.Solution;
+import io.interlock.core.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the facts that an operator should know about a command, and that do not refuse it. */
+record CommandNotes(TopologyState state, Movement movement, ReasonTexts texts, ProofSearch search) {
+    private static final int MAX_OVERDUE_NOTE_COUNT = 8;
+
+    List<String> listNotes(RuleModes modes, List<Reason> reasons) {
+        List<String> notes = new ArrayList<>();
+        addIgnoredSensors(notes);
+        if (movement.isOpening()) {
+            if (modes.getMode(ReasonCode.BYPASS_REMOVAL, state.getModel(), movement) != RuleMode.DO_NOT_CHECK) {
+                addBypassWarnings(reasons, notes);
+            }
+            addOverdueCommands(notes);
+        }
+        return List.copyOf(notes);
+    }
+
+    /** A sensor can matter only if a terminal may reach it without reaching a source. */
+    private void addIgnoredSensors(List<String> notes) {
+        int[] sensors = state.getOutOfServiceSensors();
+        if (sensors.length == 0) {
+            return;
+        }
+        IntSet nodes = new IntOpenHashSet();
+        for (View view : movement.kind() == SwitchKind.BREAKER
+                ? List.of(View.CONDUCTING)
+                : List.of(View.CONDUCTING, View.ISOLATION)) {
+            Frame frame = Frame.CONDUCTING.withView(view).withPosition(movement.device(), false);
+            movement.getTerminals()
+                    .forEach(terminal -> nodes.addAll(state.listRegion(frame, terminal, Feature.SOURCE)));
+        }
+        Arrays.stream(sensors)
+                .filter(sensor -> nodes.contains(state.getModel().getNode1(sensor)))
+                .forEach(sensor -> notes.add(formatNote(MessageTemplate.SENSOR_IGNORED, sensor)));
+    }
+
+    /** Names each disconnector that the opening puts under load in only some worlds. */
+    private void addBypassWarnings(List<Reason> reasons, List<String> notes) {
+        Facts facts = new Facts(state);
+        requireNonNull(BypassRemovalRule.getDomain(movement)
+                        .listElements(facts, state.getWorkspace().traversal(), Long.MAX_VALUE))
+                .intStream()
+                .sorted()
+                .forEach(device -> {
+                    String id = state.getModel().getPoints().getId(device);
+                    Formula violation =
+                            BypassRemovalRule.newlyLoads(movement, RuleScope.of(state.getModel()), device, Mode.WORLD);
+                    if (reasons.stream()
+                                    .noneMatch(reason -> reason.code() == ReasonCode.BYPASS_REMOVAL
+                                            && reason.path().stream()
+                                                    .anyMatch(element ->
+                                                            element.id().equals(id)))
+                            && !(search.solveBriefly(violation, facts) instanceof Solution.Proof)) {
+                        notes.add(formatNote(MessageTemplate.BYPASS_WARNING, device));
+                    }
+                });
+    }
+
+    /** Names the overdue commands in the opening's station, and in those at the far ends of the lines that it may feed. */
+    private void addOverdueCommands(List<String> notes) {
+        GridModel model = state.getModel();
+        IntSet stations = new IntLinkedOpenHashSet();
+        state.listRegion(Frame.CONDUCTING.withView(View.SWITCHES_ONLY), movement.node1(), Feature.NONE)
+                .forEach(node -> model.getSectionNodes(model.getNodeSection(node))
+                        .forEach(end -> stations.add(model.getNodeStation(end))));
+        Facts facts = new Facts(state);
+        int maxCount = notes.size() + MAX_OVERDUE_NOTE_COUNT;
+        stations.forEach(station -> model.getStationPoints(station).forEach(point -> {
+            if ((facts.getStatus(point) & Status.PERMITS) != 0) {
+                state.getOutstanding(point).stream()
+                        .filter(permit -> permit.phase() == OutstandingCommand.Phase.OVERDUE && notes.size() < maxCount)
+                        .forEach(permit -> notes.add(
+                                texts.formatPermit(MessageTemplate.OVERDUE_NOTE, permit, ReasonCode.PERMIT_CONFLICT)));
+            }
+        }));
+    }
+
+    private String formatNote(MessageTemplate template, int point) {
+        return template.formatText(Map.of("device", state.getModel().describePoint(point)));
+    }
+}

@@ -1,0 +1,367 @@
+package io.interlock.core.rules;
+
+import static io.interlock.core.kernel.logic.Formula.not;
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.kernel.Claim;
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Support;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.prover.PathFinder;
+import io.interlock.core.prover.ProofSearch;
+import io.interlock.core.prover.Solution;
+import io.interlock.core.rules.EvidencePath.Evidence;
+import io.interlock.core.rules.Reason.Conflict;
+import io.interlock.core.rules.Reason.UnknownDevice;
+import io.interlock.core.topology.Certainty;
+import io.interlock.core.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the claims that have no proof into {@link Reason}s. */
+final class ReasonFactory {
+    private static final int MAX_UNKNOWN_DEVICES = 16;
+    private static final int MAX_CAUSES_IN_TEXT = 2;
+    private static final int MAX_HOLD_REASON_COUNT = 8;
+
+    private final TopologyState state;
+    private final GridModel model;
+    private final Movement movement;
+    private final ReasonTexts texts;
+    private final ProofSearch search;
+
+    ReasonFactory(TopologyState state, Movement movement, ReasonTexts texts, ProofSearch search) {
+        this.state = state;
+        this.movement = movement;
+        this.texts = texts;
+        this.search = search;
+        model = state.getModel();
+    }
+
+    /** Returns the loads at {@code node} that count for {@code rule}. */
+    static IntList getLoads(GridModel model, ReasonCode rule, int node) {
+        return rule == ReasonCode.LOAD_INTERRUPTION ? model.getNodeCustomers(node) : model.getNodeLoads(node);
+    }
+
+    /** Explains a refusal for the device's own state. {@code ignoredPermitId} does not reserve the device. */
+    Reason explainDevice(ReasonCode code, @Nullable String ignoredPermitId) {
+        int device = movement.device();
+        if (code == ReasonCode.DEVICE_RESERVED) {
+            OutstandingCommand permit = Collections.min(
+                    state.listOtherCommands(device, ignoredPermitId),
+                    Comparator.comparing(OutstandingCommand::isDispatched));
+            String finding = texts.formatPermit(MessageTemplate.DEVICE_RESERVED, permit, code);
+            return Reason.ofConflict(
+                    code,
+                    Certainty.CERTAIN,
+                    texts.formatRefusal(movement, code, "", finding),
+                    texts.createConflict(permit));
+        } else if (code == ReasonCode.POSITION_UNKNOWN) {
+            String finding = MessageTemplate.POSITION_UNKNOWN.formatText(Map.of("cause", texts.describeCause(device)));
+            return new Reason(
+                    code,
+                    RuleMode.LOCKED,
+                    Certainty.CERTAIN,
+                    texts.formatRefusal(movement, code, "", finding),
+                    List.of(),
+                    List.of(texts.createUnknownDevice(device)),
+                    null,
+                    List.of(),
+                    true,
+                    false,
+                    null);
+        }
+        return Reason.of(
+                code,
+                texts.formatRefusal(
+                        movement, code, "", MessageTemplate.valueOf(code.name()).formatText(Map.of())));
+    }
+
+    List<Reason> explainViolations(List<Claim> violations, RuleModes modes) {
+        List<Reason> reasons = new ArrayList<>();
+        for (Claim claim : violations) {
+            RuleMode mode = modes.getMode(claim.rule(), model, movement);
+            switch (claim.rule()) {
+                case UNDEFINED_AREA -> reasons.add(explainUndefinedArea(claim, mode));
+                case TAGGED -> reasons.addAll(0, explainHolds(claim));
+                case BYPASS_REMOVAL, DISCONNECTOR_IN_TRAVEL -> reasons.add(explainDisconnector(claim, mode));
+                default -> reasons.add(explainViolation(claim, mode));
+            }
+        }
+        return reasons;
+    }
+
+    Reason explainConflict(Claim claim, boolean holdsForAllUnknowns) {
+        OutstandingCommand permit = requireNonNull(claim.permit());
+        ViolationDetail detail = new ViolationDetail(
+                texts.formatPermit(MessageTemplate.PERMIT_CONFLICT, permit, claim.rule()), Evidence.NONE, List.of());
+        Dependency dependency = Dependency.analyzeViolation(
+                claim.formula(), search.getSolution(claim), claim.facts(), search, holdsForAllUnknowns);
+        return createReason(
+                ReasonCode.PERMIT_CONFLICT, RuleMode.LOCKED, dependency, detail, texts.createConflict(permit));
+    }
+
+    private Reason explainViolation(Claim claim, RuleMode mode) {
+        ReasonCode rule = claim.rule();
+        Solution solution = search.getSolution(claim);
+        if ((rule == ReasonCode.EARTH_ENERGIZED || rule == ReasonCode.EARTH_NOT_ISOLATED)
+                && movement.isEarthing()
+                && solution instanceof Solution.Witness witness
+                && !witness.activePoints().intStream().allMatch(model::isSwitch)) {
+            // An unknown switch on a path to a source says more than an unknown sensor.
+            Frame frame = movement.getFrameBefore()
+                    .withView(rule == ReasonCode.EARTH_ENERGIZED ? View.CONDUCTING : View.ISOLATION);
+            solution = search.solveBriefly(frame.reaches(movement.node1(), Feature.SOURCE), claim.facts())
+                            instanceof Solution.Witness supplied
+                    ? supplied
+                    : solution;
+        }
+        Dependency dependency = analyzeDependency(claim, solution);
+        EvidencePath path = new EvidencePath(state, movement, dependency);
+        return createReason(
+                rule,
+                mode,
+                dependency,
+                rule.getRule().namesLoads()
+                        ? describeLoads(claim, path)
+                        : ViolationDetail.describeHazard(rule, state, movement, path, texts),
+                null);
+    }
+
+    /** Waives the loads of one violating world after another, until the rule holds. */
+    private ViolationDetail describeLoads(Claim claim, EvidencePath path) {
+        ReasonCode rule = claim.rule();
+        IntSet nodes = new IntLinkedOpenHashSet();
+        for (Solution solution = search.getSolution(claim); solution instanceof Solution.Witness witness; ) {
+            Atom atom = witness.literals().stream()
+                    .map(Formula.Literal::atom)
+                    .filter(candidate -> candidate.ignoredNodes() != null)
+                    .findFirst()
+                    .orElseThrow();
+            WorldSet world = WorldSet.ofSelection(
+                    claim.facts(), new Step.PermitPositions(new IntOpenHashSet(witness.activePoints())));
+            state.getWorkspace()
+                    .traversal()
+                    .visitRegion(world, atom.frame(), IntList.of(atom.start()), Barrier.NONE, Long.MAX_VALUE, node -> {
+                        if (world.hasFeature(atom.frame(), node, atom.features(), Truth.TRUE)) {
+                            nodes.add(node);
+                        }
+                        return true;
+                    });
+            solution = search.solveFormula(
+                    rule.getRule()
+                            .defineViolation(movement, new RuleScope(model, new IntOpenHashSet(nodes), IdIndex.ABSENT)),
+                    claim.facts());
+        }
+        List<String> loads = nodes.intStream()
+                .flatMap(node -> getLoads(model, rule, node).intStream())
+                .sorted()
+                .mapToObj(model.getLoads()::getId)
+                .toList();
+        Evidence evidence = nodes.intStream()
+                .limit(1)
+                .mapToObj(node -> path.endAtLoad(
+                        path.traceToNodes(View.CONDUCTING, IntList.of(node)),
+                        node,
+                        getLoads(model, rule, node).getInt(0)))
+                .findFirst()
+                .orElse(Evidence.NONE);
+        return new ViolationDetail(
+                MessageTemplate.valueOf(rule.name())
+                        .formatText(Map.of("target", ReasonTexts.appendCount(evidence.target(), loads.size() - 1))),
+                evidence,
+                loads);
+    }
+
+    /** Gives a reason for each of the nearest holds that are violated in one world. */
+    private List<Reason> explainHolds(Claim claim) {
+        Solution solution = search.getSolution(claim);
+        Dependency dependency = analyzeDependency(claim, solution);
+        boolean removesIsolation = movement.isClose() && movement.kind() != SwitchKind.BREAKER;
+        MessageTemplate template = !movement.isClose()
+                ? MessageTemplate.HOLD_EARTH_REMOVED
+                : removesIsolation ? MessageTemplate.HOLD_ISOLATION_REMOVED : MessageTemplate.HOLD_ENERGIZED;
+        if (!(solution instanceof Solution.Witness witness)) {
+            return List.of(createReason(
+                    ReasonCode.TAGGED,
+                    RuleMode.LOCKED,
+                    dependency,
+                    new ViolationDetail(template, Evidence.NONE),
+                    null));
+        }
+        EvidencePath path = new EvidencePath(state, movement, dependency);
+        return listViolatedHolds(witness, claim.facts())
+                .intStream()
+                .mapToObj(node -> {
+                    String text = template.formatText(
+                            Map.of("target", texts.describeHeldSection(model.getNodeSection(node))));
+                    Evidence evidence =
+                            path.traceToNodes(removesIsolation ? View.ISOLATION : View.CONDUCTING, IntList.of(node));
+                    return createReason(
+                            ReasonCode.TAGGED,
+                            RuleMode.LOCKED,
+                            dependency,
+                            new ViolationDetail(text, evidence, List.of()),
+                            null);
+                })
+                .toList();
+    }
+
+    /** All holds on the side of the violation are violated, unless it rests on the boundary load of particular ones. */
+    private IntSet listViolatedHolds(Solution.Witness witness, Facts facts) {
+        Atom atom = !witness.elements().isEmpty()
+                ? new Atom(
+                        Frame.CONDUCTING.withView(View.WITHOUT_SWITCHES),
+                        witness.elements().getInt(0),
+                        Feature.HOLD,
+                        IdIndex.ABSENT,
+                        null)
+                : witness.literals().stream()
+                        .map(Formula.Literal::atom)
+                        .filter(candidate -> candidate.features() == Feature.HOLD)
+                        .findFirst()
+                        .orElseThrow();
+        WorldSet world = new WorldSet(facts).withValues(witness.activePoints(), true);
+        IntSet nodes = new IntLinkedOpenHashSet();
+        for (boolean isFound = true; isFound && nodes.size() < MAX_HOLD_REASON_COUNT; ) {
+            PathFinder.Result path = state.getWorkspace()
+                    .pathFinder()
+                    .findPath(
+                            world,
+                            new Atom(atom.frame(), atom.start(), Feature.HOLD, IdIndex.ABSENT, nodes),
+                            Truth.TRUE,
+                            Long.MAX_VALUE);
+            isFound = path.isFound() && nodes.add(path.endNode());
+        }
+        return nodes;
+    }
+
+    private Reason explainDisconnector(Claim claim, RuleMode mode) {
+        Solution solution = search.getSolution(claim);
+        Dependency dependency = analyzeDependency(claim, solution);
+        Evidence evidence = solution instanceof Solution.Witness witness
+                ? new EvidencePath(state, movement, dependency)
+                        .traceToDevice(
+                                movement.isClose() ? View.CONDUCTING : View.SWITCHES_ONLY,
+                                witness.elements().getInt(0))
+                : Evidence.NONE;
+        return createReason(
+                claim.rule(),
+                mode,
+                dependency,
+                new ViolationDetail(MessageTemplate.valueOf(claim.rule().name()), evidence),
+                null);
+    }
+
+    /** The rule is defined on colors, so it depends on the uncertain points around the terminal, and has no world. */
+    private Reason explainUndefinedArea(Claim claim, RuleMode mode) {
+        int terminal = search.getSolution(claim) instanceof Solution.Witness witness
+                ? witness.literals().getFirst().atom().start()
+                : movement.node1();
+        Support.Recorder recorder = new Support.Recorder();
+        WorldSet worlds = new WorldSet(claim.facts().withRecorder(recorder));
+        Frame frame = movement.getFrameBefore();
+        state.getWorkspace()
+                .traversal()
+                .visitRegion(
+                        worlds,
+                        frame,
+                        IntList.of(terminal),
+                        new Barrier(Feature.VOLTAGE, IntSet.of()),
+                        Long.MAX_VALUE,
+                        node -> {
+                            model.getShuntPoints(node).forEach(point -> worlds.getPointValue(frame, point));
+                            return true;
+                        });
+        boolean isEnergized = search.solveFormula(not(frame.reaches(terminal, Feature.VOLTAGE)), claim.facts())
+                instanceof Solution.Proof;
+        IntList points = new IntArrayList(new Support(recorder).getKeys());
+        points.removeIf(point -> isEnergized || worlds.getPointValue(frame, point) != Truth.UNCERTAIN);
+        Dependency dependency = new Dependency(
+                isEnergized ? Certainty.CERTAIN : Certainty.POSSIBLE,
+                !state.getKernel().isIndependentOfUnknowns(claim, movement, search),
+                points,
+                points,
+                false);
+        String text = MessageTemplate.UNDEFINED_AREA.formatText(
+                Map.of("target", model.describeSection(model.getNodeSection(terminal))));
+        return createReason(claim.rule(), mode, dependency, new ViolationDetail(text, Evidence.NONE, List.of()), null);
+    }
+
+    private Dependency analyzeDependency(Claim claim, Solution solution) {
+        return Dependency.analyzeViolation(claim.formula(), solution, claim.facts(), search, movement.isOpening());
+    }
+
+    private Reason createReason(
+            ReasonCode code,
+            RuleMode mode,
+            Dependency dependency,
+            ViolationDetail detail,
+            @Nullable Conflict knownConflict) {
+        List<UnknownDevice> unknownDevices = new ArrayList<>();
+        List<String> causes = new ArrayList<>();
+        Conflict conflict = knownConflict;
+        if (dependency.isUndecided()) {
+            causes.add(MessageTemplate.SEARCH_INCOMPLETE.formatText(Map.of()));
+        }
+        IntSet points = new IntLinkedOpenHashSet(dependency.points());
+        points.remove(movement.device());
+        int causeCount = causes.size() + points.size();
+        for (int point : points.toIntArray()) {
+            List<OutstandingCommand> permits = state.getOutstanding(point);
+            boolean isUnknown = state.getReading(point).isUnknown();
+            if (conflict == null && !permits.isEmpty()) {
+                conflict = texts.createConflict(permits.getFirst());
+            }
+            if (isUnknown && unknownDevices.size() < MAX_UNKNOWN_DEVICES) {
+                unknownDevices.add(texts.createUnknownDevice(point));
+            }
+            if (causes.size() < MAX_CAUSES_IN_TEXT) {
+                causes.add(
+                        isUnknown
+                                ? texts.describeUnknownPoint(
+                                        point, dependency.activePoints().contains(point))
+                                : texts.formatPermit(MessageTemplate.OUTSTANDING_PERMIT, permits.getFirst(), code));
+            }
+        }
+        String causeText = ReasonTexts.joinItems(causes, causeCount - causes.size());
+        return new Reason(
+                code,
+                mode,
+                dependency.certainty(),
+                texts.formatRefusal(movement, code, causeText, detail.text()),
+                detail.evidence().path(),
+                List.copyOf(unknownDevices),
+                conflict,
+                detail.loads(),
+                dependency.dependsOnUnknown(),
+                dependency.isUndecided(),
+                null);
+    }
+}

@@ -1,0 +1,169 @@
+package io.interlock.core.rules;
+
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.network.Hold;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.rules.Reason.Conflict;
+import io.interlock.core.rules.Reason.UnknownDevice;
+import io.interlock.core.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+
+/** Describes commands, permits and unknown readings by their display names. */
+final class ReasonTexts {
+    private final TopologyState state;
+    private final GridModel model;
+    private final ReadingAges ages;
+
+    ReasonTexts(TopologyState state, ReadingAges ages) {
+        this.state = state;
+        this.model = state.getModel();
+        this.ages = ages;
+    }
+
+    /** Returns the sentence for {@code finding}. {@code causes} is empty if the finding is certain. */
+    String formatRefusal(Movement movement, ReasonCode code, String causes, String finding) {
+        MessageTemplate template = causes.isEmpty() ? MessageTemplate.REFUSAL : MessageTemplate.CONDITIONAL_REFUSAL;
+        return template.formatText(Map.of(
+                "command",
+                describeCommand(movement),
+                "causes",
+                causes,
+                "finding",
+                finding,
+                "remedy",
+                Remedies.getClause(code)));
+    }
+
+    /** Fills a template about {@code permit}. {@code rule} is the code that the permit is involved in. */
+    String formatPermit(MessageTemplate template, OutstandingCommand permit, ReasonCode rule) {
+        return template.formatText(Map.of(
+                "permit",
+                permit.permitId(),
+                "holder",
+                permit.holder(),
+                "command",
+                describeCommand(Movement.of(model, permit.command())),
+                "rule",
+                rule.name()));
+    }
+
+    /** Says that an unknown {@code point} may have the state {@code active}. */
+    String describeUnknownPoint(int point, boolean active) {
+        MessageTemplate template =
+                model.isSwitch(point) ? MessageTemplate.UNKNOWN_SWITCH : MessageTemplate.UNKNOWN_SENSOR;
+        return template.formatText(Map.of(
+                "device",
+                model.describePoint(point),
+                "position",
+                active ? "closed" : "open",
+                "cause",
+                describeCause(point)));
+    }
+
+    String describeHeldSection(int section) {
+        Hold hold = state.getHolds(section).getFirst();
+        return MessageTemplate.HELD_SECTION.formatText(Map.of(
+                "section",
+                model.describeSection(section),
+                "tag",
+                hold.tagId(),
+                "owners",
+                String.join(", ", hold.owners()),
+                "note",
+                hold.note()));
+    }
+
+    String describeCause(int point) {
+        long ageMs = ages.getAgeMs(point);
+        String age = ageMs < 0 ? "no recent report" : "no report for " + formatAge(ageMs);
+        return switch (state.getReading(point)) {
+            case INTERMEDIATE -> "in travel";
+            case FAULTY -> "faulty indication";
+            case BAD_QUALITY -> "bad quality";
+            case NEVER_REPORTED -> "never reported";
+            case STALE -> age;
+            case UNCONFIRMED -> "change not yet confirmed";
+            case COMMAND_PENDING -> "the station is executing a command";
+            case UNREACHABLE -> "station unreachable, " + age;
+            case OPEN, CLOSED, DEAD, LIVE ->
+                throw new IllegalArgumentException("point " + point + " has a known reading");
+        };
+    }
+
+    UnknownDevice createUnknownDevice(int point) {
+        long ageMs = ages.getAgeMs(point);
+        return new UnknownDevice(
+                model.getPoints().getId(point),
+                model.getStations().getId(model.getPointStation(point)),
+                state.getReading(point),
+                ageMs < 0 ? null : ageMs);
+    }
+
+    Conflict createConflict(OutstandingCommand permit) {
+        return new Conflict(
+                permit.permitId(),
+                permit.holder(),
+                model.getPoints().getId(permit.command().device()));
+    }
+
+    boolean readsClosed(int device) {
+        return state.getReading(device) == Reading.CLOSED;
+    }
+
+    String describePoints(IntList points, int furtherCount) {
+        return joinItems(points.intStream().mapToObj(model::describePoint).toList(), furtherCount);
+    }
+
+    PermitBasis.KnownReading createKnownReading(int point) {
+        UnknownDevice device = createUnknownDevice(point);
+        return new PermitBasis.KnownReading(device.device(), device.station(), device.cause(), device.ageMs());
+    }
+
+    /** Returns the sentence for a permit whose proof relies on {@code knownPoints}, of which {@code clauses} name some. */
+    String formatBasis(List<String> clauses, IntSet knownPoints) {
+        if (clauses.isEmpty()) {
+            return MessageTemplate.NO_RULE_VIOLATED.formatText(Map.of());
+        }
+        long ageMs = knownPoints.intStream().mapToLong(ages::getAgeMs).max().orElseThrow();
+        return MessageTemplate.BASIS.formatText(Map.of(
+                "readings", String.join("; ", clauses), "age", ageMs < 0 ? "" : ", " + formatAge(ageMs) + " old"));
+    }
+
+    private static String formatAge(long ageMs) {
+        return ageMs / 1000 + "." + ageMs % 1000 / 100 + " s";
+    }
+
+    /** Returns "a, b and c", or "a, b and 3 more". */
+    static String joinItems(List<String> items, int furtherCount) {
+        return furtherCount > 0 || items.size() < 2
+                ? appendCount(String.join(", ", items), furtherCount)
+                : String.join(", ", items.subList(0, items.size() - 1)) + " and " + items.getLast();
+    }
+
+    /** Appends the number of further items, if there are any. */
+    static String appendCount(String items, int furtherCount) {
+        return furtherCount <= 0
+                ? items
+                : MessageTemplate.FURTHER_ITEMS.formatText(
+                        Map.of("items", items, "count", Integer.toString(furtherCount)));
+    }
+
+    private String describeCommand(Movement movement) {
+        if (!movement.isEarthing()) {
+            return (movement.isClose() ? MessageTemplate.CLOSE : MessageTemplate.OPEN)
+                    .formatText(Map.of("device", model.describePoint(movement.device())));
+        }
+        String section = model.describeSection(model.getNodeSection(movement.node1()));
+        return movement.device() == IdIndex.ABSENT
+                ? MessageTemplate.APPLY_PORTABLE_EARTH.formatText(Map.of("section", section))
+                : MessageTemplate.EARTH.formatText(
+                        Map.of("section", section, "device", model.describePoint(movement.device())));
+    }
+}

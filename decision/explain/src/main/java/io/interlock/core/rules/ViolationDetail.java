@@ -1,0 +1,128 @@
+package io.interlock.core.rules;
+
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.EdgeKind;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.rules.EvidencePath.Evidence;
+import io.interlock.core.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** The parts of a reason that differ by rule. */
+record ViolationDetail(String text, Evidence evidence, List<String> loads) {
+    private static final int MAX_NAMED_SWITCHES = 3;
+
+    ViolationDetail(MessageTemplate template, Evidence evidence) {
+        this(template.formatText(Map.of("target", evidence.target())), evidence, List.of());
+    }
+
+    /** Describes the violation of a rule that concerns neither loads nor one hold or disconnector among several. */
+    static ViolationDetail describeHazard(
+            ReasonCode rule, TopologyState state, Movement movement, EvidencePath path, ReasonTexts texts) {
+        GridModel model = state.getModel();
+        if (rule == ReasonCode.EARTH_NOT_ISOLATED && movement.isConnecting()) {
+            return new ViolationDetail(
+                    MessageTemplate.ISOLATION_REMOVED, path.traceToFeature(View.ISOLATION, Feature.EARTH));
+        }
+        MessageTemplate template = MessageTemplate.valueOf(rule.name());
+        // A live sensor is usually on the section itself, so a path to a source or load shows more of the switches.
+        return switch (rule) {
+            case EARTH_ENERGIZED ->
+                describeConnections(
+                        template,
+                        MessageTemplate.STILL_ENERGIZED,
+                        path.getFrame(View.CONDUCTING),
+                        frame -> path.traceToFeature(frame, IntSet.of(), Feature.SOURCE, Feature.VOLTAGE),
+                        device -> model.getSwitchKind(device).isLoadBreaking(),
+                        texts);
+            case EARTH_NOT_ISOLATED ->
+                describeConnections(
+                        template,
+                        MessageTemplate.NOT_ISOLATED,
+                        path.getFrame(View.ISOLATION),
+                        frame -> path.traceToFeature(
+                                frame,
+                                RuleScope.of(model).findBoundaryLoadNodes(movement.node1()),
+                                Feature.SOURCE | Feature.LOAD,
+                                Feature.VOLTAGE),
+                        device -> model.getSwitchKind(device) != SwitchKind.BREAKER,
+                        texts);
+            case DISCONNECTOR_UNDER_LOAD ->
+                new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.INFEED))
+                        .withCause(findSeriesBreaker(model, movement, texts), texts);
+            case DISCONNECTOR_CHARGING ->
+                new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.VOLTAGE))
+                        .withCause(findSeriesBreaker(model, movement, texts), texts);
+            case ENERGIZE_EARTHED -> new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.EARTH));
+            case EARTH_SPREAD ->
+                new ViolationDetail(template, path.traceToFeature(View.WITHOUT_TRANSFORMERS, Feature.EARTH));
+            case VOLTAGE_PRESENT ->
+                new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.LIVE_SENSOR));
+            default -> new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.VOLTAGE));
+        };
+    }
+
+    /** Names, on each closed path, the nearest switch that {@code canSeparate}: the one that the operator must open. */
+    private static ViolationDetail describeConnections(
+            MessageTemplate withTarget,
+            MessageTemplate withSwitches,
+            Frame firstFrame,
+            Function<Frame, Evidence> tracePath,
+            IntPredicate canSeparate,
+            ReasonTexts texts) {
+        Evidence first = tracePath.apply(firstFrame);
+        IntList devices = new IntArrayList();
+        Frame frame = firstFrame;
+        for (Evidence evidence = first;
+                evidence.switches().intStream().allMatch(texts::readsClosed);
+                evidence = tracePath.apply(frame)) {
+            int device = evidence.switches()
+                    .intStream()
+                    .filter(canSeparate)
+                    .findFirst()
+                    .orElse(IdIndex.ABSENT);
+            if (device == IdIndex.ABSENT || (devices.add(device) && devices.size() == MAX_NAMED_SWITCHES)) {
+                break;
+            }
+            frame = frame.withPosition(device, false);
+        }
+        return new ViolationDetail(devices.isEmpty() ? withTarget : withSwitches, first).withCause(devices, texts);
+    }
+
+    /** Returns the closed breaker at a terminal of a disconnector, if it is the only one there. */
+    private static IntList findSeriesBreaker(GridModel model, Movement movement, ReasonTexts texts) {
+        Adjacency adjacency = model.getAdjacency();
+        IntList breakers = IntArrayList.toList(movement.getTerminals()
+                .intStream()
+                .flatMap(node -> IntStream.range(adjacency.getFirstEdge(node), adjacency.getFirstEdge(node + 1)))
+                .filter(edge -> adjacency.getKind(edge) == EdgeKind.BREAKER)
+                .map(adjacency::getElement)
+                .filter(texts::readsClosed));
+        return breakers.size() == 1 ? breakers : IntList.of();
+    }
+
+    private ViolationDetail withCause(IntList closedSwitches, ReasonTexts texts) {
+        return closedSwitches.isEmpty()
+                ? this
+                : new ViolationDetail(
+                        (closedSwitches.size() == 1 ? MessageTemplate.SWITCH_CLOSED : MessageTemplate.SWITCHES_CLOSED)
+                                .formatText(
+                                        Map.of("devices", texts.describePoints(closedSwitches, 0), "finding", text)),
+                        evidence,
+                        loads);
+    }
+}

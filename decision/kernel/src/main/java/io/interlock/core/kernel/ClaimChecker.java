@@ -1,0 +1,38 @@
+package io.interlock.core.kernel;
+
+import io.interlock.core.kernel.logic.ProofChecker;
+import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.Traversal;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Support;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Asks {@code prover} for the proof of a claim, and checks it. */
+record ClaimChecker(Prover prover, Traversal traversal) {
+    boolean isProven(Claim claim) {
+        return isProven(claim, claim.facts());
+    }
+
+    /** Returns the support of a valid proof of {@code claim}, or null. */
+    @Nullable
+    Support findSupport(Claim claim) {
+        Support.Recorder recorder = new Support.Recorder();
+        return isProven(claim, claim.facts().withRecorder(recorder)) ? new Support(recorder) : null;
+    }
+
+    private boolean isProven(Claim claim, Facts facts) {
+        if (claim.formula().isConstant(false)) {
+            return true;
+        }
+        List<Step> proof = prover.findProof(claim);
+        if (!proof.isEmpty()
+                && proof.getFirst() instanceof Step.Selection selection
+                && claim.kind().allowsSelection(selection)) {
+            return ProofChecker.checkProof(
+                    claim.formula(), WorldSet.ofSelection(facts, selection), proof.subList(1, proof.size()), traversal);
+        }
+        return ProofChecker.checkProof(claim.formula(), new WorldSet(facts), proof, traversal);
+    }
+}

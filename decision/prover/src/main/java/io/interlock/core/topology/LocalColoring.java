@@ -1,0 +1,94 @@
+package io.interlock.core.topology;
+
+import static io.interlock.core.kernel.network.Feature.EARTH;
+
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Colors single nodes, with one device in a given position.  */
+final class LocalColoring extends ColorEvidence {
+
+    private final TopologyState state;
+    private final WorldSet worlds;
+    private final int device;
+    private final boolean isClosed;
+    private final IntSet deadSensorNodes;
+    private final Map<Question, Boolean> valuesByQuestion = new HashMap<>();
+
+    private record Question(ColorFact fact, int node) {}
+
+    LocalColoring(TopologyState state, int device, boolean isClosed, IntSet deadSensorNodes) {
+        this.state = state;
+        this.device = device;
+        this.isClosed = isClosed;
+        this.deadSensorNodes = deadSensorNodes;
+        worlds = new WorldSet(new Facts(state));
+    }
+
+    Frame getFrame(ColorFact fact) {
+        return fact.getFrame().withPosition(device, isClosed);
+    }
+
+    /** Colors many nodes, at a cost that is linear in the area that their searches cover. */
+    ColorEvidence withSharedSearches() {
+        Map<ColorFact, Int2ObjectMap<Boolean>> values = new EnumMap<>(ColorFact.class);
+        return new ColorEvidence() {
+            @Override
+            boolean hasFact(ColorFact fact, int node) {
+                Int2ObjectMap<Boolean> known = values.computeIfAbsent(fact, unused -> new Int2ObjectOpenHashMap<>());
+                if (!known.containsKey(node)) {
+                    Boolean value = searchFact(fact, node);
+                    state.getWorkspace().pathFinder().forEachVisitedNode(visited -> known.put(visited, value));
+                }
+                return known.get(node);
+            }
+        };
+    }
+
+    @Override
+    boolean hasFact(ColorFact fact, int node) {
+        return valuesByQuestion.computeIfAbsent(new Question(fact, node), unused -> searchFact(fact, node));
+    }
+
+    private boolean searchFact(ColorFact fact, int node) {
+        Frame frame = getFrame(fact);
+
+        return state.getWorkspace()
+                .pathFinder()
+                .findPath(
+                        worlds,
+                        new Atom(frame, node, fact.features, IdIndex.ABSENT, getIgnoredNodes(fact)),
+                        Truth.TRUE,
+                        Long.MAX_VALUE)
+                .isFound();
+    }
+
+    /** A source explains a live sensor, but not an unknown one. */
+    private @Nullable IntSet getIgnoredNodes(ColorFact fact) {
+        if (fact.features == EARTH || deadSensorNodes.isEmpty()) {
+            return null;
+        }
+
+        return fact != ColorFact.MAY_REACH_LIVE_SENSOR
+                ? deadSensorNodes
+                : IntOpenHashSet.toSet(deadSensorNodes
+                        .intStream()
+                        .filter(node -> state.getModel()
+                                .getShuntPoints(node)
+                                .intStream()
+                                .allMatch(point -> state.getModel().isSwitch(point)
+                                        || worlds.getPointValue(Frame.CONDUCTING, point) != Truth.UNCERTAIN)));
+    }
+}
