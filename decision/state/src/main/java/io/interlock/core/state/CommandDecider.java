@@ -264,6 +264,12 @@ final class CommandDecider {
     }
 
     private List<Reason> checkDeliverability(Command command) {
+        if (state.getCommissioning(model.getSwitch(command.device()).station()).isShadow()) {
+            return List.of(checker.createReason(
+                    ReasonCode.SHADOW_MODE,
+                    command,
+                    "its station is in shadow mode, so this service sends it no command"));
+        }
         return getStream(command).watermark() != null
                 ? List.of()
                 : List.of(checker.createReason(

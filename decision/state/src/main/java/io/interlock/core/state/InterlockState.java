@@ -422,7 +422,7 @@ public final class InterlockState {
 
     /** Returns a checker with this state's rule modes and tags on {@code topology}, such as a modified copy. */
     public SafetyChecker createChecker(TopologyState topology) {
-        return new SafetyChecker(getTables(), topology, ruleModes, logTimeMs, null);
+        return new SafetyChecker(getTables(), getSupervision(), topology, ruleModes, logTimeMs, null);
     }
 
     /** Returns whether an entry at {@code timeMs} would change the state by its time alone. */

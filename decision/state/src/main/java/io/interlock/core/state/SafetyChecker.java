@@ -16,12 +16,15 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.ProofCodec;
 import io.interlock.core.rules.CommandEvaluator;
+import io.interlock.core.model.ModelDefinition;
+
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.Remedies;
 import io.interlock.core.rules.Verdict;
 import io.interlock.core.rules.Verdict.Preemption;
 import io.interlock.core.state.log.EncodedProof;
 import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.topology.Certainty;
@@ -36,6 +39,7 @@ public final class SafetyChecker {
     /** Logged with each decision. It must increase with each release in which any verdict can differ. */
     public static final int EVALUATOR_VERSION = 2;
 
+    private final Supervision supervision;
     private final NetworkTables tables;
     private final GridModel model;
     private final long logTimeMs;
@@ -44,12 +48,13 @@ public final class SafetyChecker {
 
     /** Unless {@code loggedProof} is null, it replaces the search for the proofs of a command's own rules. */
     SafetyChecker(
-            NetworkTables tables,
+            NetworkTables tables, Supervision supervision,
             TopologyState topology,
             RuleModes modes,
             long logTimeMs,
             @Nullable EncodedProof loggedProof) {
         this.loggedProof = loggedProof;
+this.supervision = supervision;
         this.tables = tables;
         this.model = topology.getModel();
         this.logTimeMs = logTimeMs;
@@ -139,6 +144,12 @@ public final class SafetyChecker {
 
     private Verdict completeVerdict(Command command, Verdict verdict, List<Preemption> ownDevicePreemptions) {
         List<Reason> reasons = new ArrayList<>();
+        ModelDefinition.Switch device = model.getSwitch(command.device());
+        String addressDefect =
+                supervision.getCommissioning(device.station(), tables).findAddressDefect(device.id());
+        if (addressDefect != null) {
+            reasons.add(createReason(ReasonCode.ADDRESS_UNVERIFIED, command, addressDefect));
+        }
         for (Tag tag : tables.tags().getDeviceTags(command.device())) {
             reasons.add(createReason(ReasonCode.TAGGED, command, "it has the do-not-operate " + describeTag(tag)));
         }

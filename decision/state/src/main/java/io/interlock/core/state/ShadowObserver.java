@@ -7,6 +7,7 @@ import io.interlock.core.api.Observation;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
@@ -149,8 +150,13 @@ public final class ShadowObserver {
             // The two differ if the switch reached its origin in this entry, as a reclosing breaker may.
             topology.setReading(device, isFresh ? origin : reading);
             SafetyChecker checker = state.createChecker(topology);
-            List<Reason> reasons = checker.checkCommand(checker.resolveCommand(definition.id(), action, synchronize))
-                    .reasons();
+            List<Reason> reasons =
+                    checker
+                            .checkCommand(checker.resolveCommand(definition.id(), action, synchronize))
+                            .reasons()
+                            .stream()
+                            .filter(reason -> reason.code() != ReasonCode.ADDRESS_UNVERIFIED)
+                            .toList();
             topology.setReading(device, reading);
             return new Departure(action, reasons, state.getVersion());
         }

@@ -34,6 +34,12 @@ public enum ReasonCode {
     PERMIT_USED,
     PERMIT_CANCELLED,
     SECTION_CHANGED,
+    /** Nobody has verified the device's IEC 60870-5-104 addresses, or they are suspect. */
+    @SinceLevel(2)
+    ADDRESS_UNVERIFIED,
+    /** The service sends no command to this station. */
+    @SinceLevel(2)
+    SHADOW_MODE,
     /** The station has never reported its clock, so a command cannot carry a deadline. */
     UNDELIVERABLE,
     /** An opening voided the permit. */

@@ -56,6 +56,20 @@ public final class Commissioning {
         return new PointVerification(point, attestation.verified(), isSuspected, attestation.signedBy());
     }
 
+    /** Returns why no command may use the address of {@code device}, or null. */
+    public @Nullable String findAddressDefect(String device) {
+        if (!isIec104()) {
+            return null;
+        }
+        PointVerification verification = getVerification(device);
+        if (verification.suspected()) {
+            return "another switch than the commanded one moved in its station, so two operators must verify its address again";
+        }
+        return (verification.verified() || !requiresVerified())
+                ? null
+                : "its address may drive another switch until two operators have verified it";
+    }
+
     public StationCommissioning getProgress(GridModel model) {
         return summarizePoints(model.getStationPoints(model.getStations().requireIndex(evidence.station()))
                 .intStream()

@@ -1,0 +1,210 @@
+package io.interlock.core.state;
+
+import static io.interlock.core.state.MovementTest.STATION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Observation;
+import io.interlock.core.api.Outcome;
+import io.interlock.core.api.PilotReport;
+import io.interlock.core.api.PointVerification;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.WhatIfRequest;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.model.Action;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.telemetry.CommandStatus;
+import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.telemetry.RelayedCommand;
+import io.interlock.core.telemetry.StationSetup;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Verified points and shadow mode, on the network of {@link MovementTest}. */
+class CommissioningTest {
+    private final TestInterlock interlock = new TestInterlock(MovementTest.MODEL);
+    private final Map<String, Long> rowHashes =
+            new TreeMap<>(Map.of("Q0", 1L, "Q9", 2L, "Q8", 3L, "spare", 4L, "V", 5L));
+
+    @AfterEach
+    void compareReplicas() {
+        interlock.reloadFollower();
+    }
+
+    @Test
+    void refusesEvenAnOpeningUntilTwoOperatorsHaveVerifiedThePoint() {
+        declareSetup("g1", true, false);
+        assertThat(listCodes(interlock.requestAndDispatch("spare", Action.OPEN).reasons()))
+                .containsExactly(ReasonCode.ADDRESS_UNVERIFIED);
+
+        assertThatThrownBy(() -> verifyPoint("viewer", "spare")).hasMessageContaining("no authority");
+        assertThat(verifyPoint("alice", "spare").verified()).isFalse();
+        assertThatThrownBy(() -> verifyPoint("alice", "spare")).hasMessageContaining("already signed");
+        assertThat(isRefusedAsUnverified("spare")).isTrue();
+        assertThat(verifyPoint("bob", "spare").verified()).isTrue();
+        interlock.executeInField(interlock.requestAndDispatch("spare", Action.OPEN));
+        assertThat(listVerifiedPoints()).containsExactly("spare");
+    }
+
+    @Test
+    void resetsAPointWhoseRowChangesAndRefusesItsIssuedPermit() {
+        declareSetup("g1", true, false);
+        declareSetup("g2", true, false);
+        verifyStation();
+        Decision issued = interlock.requestPermit("alice", "spare", Action.OPEN);
+
+        rowHashes.put("spare", 9L);
+        declareSetup("g1", true, false);
+        assertThat(listCodes(interlock.dispatchPermit(issued).reasons()))
+                .containsExactly(ReasonCode.ADDRESS_UNVERIFIED);
+        assertThatThrownBy(() -> verifyPoint("alice", "spare")).hasMessageContaining("differs between the gateways");
+        rowHashes.put("spare", 4L);
+        declareSetup("g1", true, false);
+        assertThat(listVerifiedPoints()).containsExactlyInAnyOrder("Q0", "Q9", "Q8", "V");
+    }
+
+    @Test
+    void blocksBothSwitchesAfterTheWrongOneMovedUntilEachIsVerifiedAnew() {
+        declareSetup("g1", false, false);
+        verifyStation();
+        Decision decision = interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.reloadFollower();
+        interlock.changePoint("Q9", PointValue.INTERMEDIATE);
+        interlock.reportStatus(STATION, decision.permitId(), CommandStatus.NOT_EXECUTED);
+        interlock.changePoint("Q9", PointValue.OPEN);
+
+        assertThat(findWrongDeviceAlarm().points()).containsExactly("spare", "Q9");
+        // A local operation of the commanded switch, long afterwards, proves nothing about its address.
+        interlock.advanceTime(61_000);
+        interlock.changePoint("spare", PointValue.OPEN);
+        verifyPoint("alice", "spare");
+        assertThat(isRefusedAsUnverified("spare")).isTrue();
+        verifyPoint("bob", "spare");
+        assertThat(Stream.of("Q0", "Q9", "spare").filter(this::isRefusedAsUnverified))
+                .containsExactly("Q9");
+        verifyStation();
+        assertThat(findWrongDeviceAlarm()).isNull();
+    }
+
+    @Test
+    void withdrawsTheSuspicionWhenTheCommandedSwitchArrives() {
+        declareSetup("g1", true, false);
+        verifyStation();
+        Decision decision = interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.changePoint("Q0", PointValue.OPEN);
+        assertThat(findWrongDeviceAlarm()).isNotNull();
+
+        interlock.executeInField(decision);
+        assertThat(findWrongDeviceAlarm()).isNull();
+        assertThat(listVerifiedPoints()).hasSize(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"spare, spare, spare", "spare, Q9 spare, ''", "spare, Q9, ''", "spare Q9, Q9 spare, ''"})
+    void verifiesOnlyASwitchThatARelayedCommandMovesAlone(String commanded, String moved, String expected) {
+        declareSetup("g1", true, true);
+        Stream.of(commanded.split(" "))
+                .forEach(device -> interlock
+                        .getDecider()
+                        .decideReport(
+                                new EntryContent.Relay("g1", new RelayedCommand(STATION, device, Action.OPEN, false))));
+        Stream.of(moved.split(" "))
+                .forEach(device -> interlock.changePoint(device, PointValue.UNCONFIRMED, PointValue.OPEN));
+
+        assertThat(String.join(" ", listVerifiedPoints())).isEqualTo(expected);
+    }
+
+    @Test
+    void refusesEveryDispatchInShadowMode() {
+        declareSetup("g1", false, true);
+
+        assertThat(listCodes(interlock.requestAndDispatch("spare", Action.OPEN).reasons()))
+                .containsExactly(ReasonCode.SHADOW_MODE);
+        assertThat(listCodes(interlock
+                        .dispatchPermit(interlock.requestPermit("alice", "spare", Action.OPEN))
+                        .reasons()))
+                .containsExactly(ReasonCode.SHADOW_MODE);
+        assertThat(interlock.getFieldCommands()).isEmpty();
+    }
+
+    @Test
+    void observesEachMovementAtTheVersionBeforeItStarted() {
+        declareSetup("g1", true, true);
+        ShadowObserver observer = new ShadowObserver(interlock.getState().copy());
+        long startVersion = interlock.getState().getVersion();
+        // The trip unloads the disconnector only after it has started to open.
+        interlock.changePoint("Q9", PointValue.INTERMEDIATE);
+        interlock.changePoint("Q0", PointValue.OPEN);
+        interlock.changePoint("Q9", PointValue.OPEN);
+        interlock.changePoint("Q8", PointValue.BAD_QUALITY, PointValue.OPEN);
+        interlock.changePoint("spare", PointValue.OPEN, PointValue.CLOSED);
+
+        List<Observation> observations = interlock.getEntries().stream()
+                .skip(startVersion)
+                .flatMap(entry -> observer.applyEntry(entry, 100).stream())
+                .map(ShadowObserver.Result::observation)
+                .toList();
+        assertThat(observations).map(Observation::device).containsExactly("Q0", "Q9", "spare", "spare");
+        assertThat(observations.get(1).networkVersion()).isEqualTo(startVersion);
+        assertThat(listCodes(observations.get(1).reasons())).containsExactly(ReasonCode.DISCONNECTOR_UNDER_LOAD);
+        assertThat(observations.getLast())
+                .extracting(Observation::action, Observation::outcome)
+                .containsExactly(Action.CLOSE, Outcome.PERMITTED);
+
+        interlock.getDecider().decideReport(new EntryContent.Observations(observations.subList(0, 3), 1));
+        interlock.advanceSilently(8_000);
+        PilotReport.Row total = interlock.getState().createPilotReport().total();
+        assertThat(total.operations())
+                .isEqualTo(new PilotReport.Tally(1, 1, 0, Map.of(ReasonCode.DISCONNECTOR_UNDER_LOAD, 1L)));
+        assertThat(total.possibleTrips().observedCount()).isEqualTo(2);
+        assertThat(total.unobservedCount()).isEqualTo(1);
+        assertThat(total.computeFreshPercent()).isEqualTo(25);
+        assertThat(total.interruptionCount()).isEqualTo(1);
+    }
+
+    private void declareSetup(String gateway, boolean requireVerified, boolean shadow) {
+        StationSetup setup = new StationSetup(STATION, requireVerified, shadow, null, new TreeMap<>(rowHashes));
+        interlock.getDecider().decideReport(new EntryContent.Setups(gateway, List.of(setup), List.of()));
+    }
+
+    private PointVerification verifyPoint(String user, String point) {
+        return (PointVerification) interlock.submitRequest(user, new Request.VerifyPoint(null, point, "site test"));
+    }
+
+    private void verifyStation() {
+        Stream.of("alice", "bob")
+                .forEach(user -> interlock.submitRequest(user, new Request.VerifyStation(null, STATION, "site test")));
+    }
+
+    private List<String> listVerifiedPoints() {
+        return rowHashes.keySet().stream()
+                .filter(point -> interlock.getState().getPointStatus(point).verified())
+                .toList();
+    }
+
+    private boolean isRefusedAsUnverified(String device) {
+        return listCodes(interlock
+                        .getState()
+                        .previewCommand(new WhatIfRequest(device, Action.OPEN, false, null, false))
+                        .reasons())
+                .contains(ReasonCode.ADDRESS_UNVERIFIED);
+    }
+
+    private Alarm findWrongDeviceAlarm() {
+        return interlock.getState().findAlarm(AlarmCode.WRONG_DEVICE_MOVED, STATION);
+    }
+
+    private static List<ReasonCode> listCodes(List<Reason> reasons) {
+        return reasons.stream().map(Reason::code).toList();
+    }
+}
