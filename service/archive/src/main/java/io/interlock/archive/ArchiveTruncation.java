@@ -3,6 +3,7 @@ package io.interlock.archive;
 import io.interlock.archive.store.KeyValueStore;
 import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.KeyValueStore.Row;
+import io.interlock.core.api.Alarm;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Request;
@@ -60,6 +61,12 @@ final class ArchiveTruncation {
                 .map(Archive::getId)
                 .filter(Objects::nonNull)
                 .forEach(unindexedIds::add);
+        for (Resource resource : entry.listResources()) {
+            // The id of an alarm names the entry that created it.
+            if (resource instanceof Alarm alarm && alarm.id().contains("-" + entry.networkVersion() + "-")) {
+                unindexedIds.remove(alarm.id());
+            }
+        }
         if (entry.receipt() != null) {
             excludeCreatedIds(entry.receipt());
         }
