@@ -58,7 +58,7 @@ final class Caller {
 
     <T> CompletableFuture<T> sendJson(
             HttpMethod method, String uri, Object body, RetryPolicy policy, Class<T> replyType) {
-        return sendBytes(method, uri, ApiHeaders.JSON, Json.write(body), policy, replyType);
+        return sendBytes(method, uri, ApiHeaders.JSON, Json.writeRequest(body), policy, replyType);
     }
 
     <T> CompletableFuture<T> getResource(String uri, Class<T> type) {

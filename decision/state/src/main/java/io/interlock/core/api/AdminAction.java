@@ -1,6 +1,5 @@
 package io.interlock.core.api;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.format.SinceLevel;
@@ -65,11 +64,8 @@ public sealed interface AdminAction {
      *
      * @param previous the account from which the proposer derived {@code user}; the proposal fails if it differs now
      */
-    record UpdateUser(
-            User user,
+    record UpdateUser(User user, @SinceLevel(2) @Nullable User previous) implements AdminAction {
 
-            @SinceLevel(2) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            User previous) implements AdminAction {
         public UpdateUser(User user) {
             this(user, null);
         }

@@ -26,9 +26,11 @@ final class FormatLevelModule extends SimpleModule {
         @Override
         public JsonInclude.Value findPropertyInclusion(Annotated annotated) {
             if (!(annotated.getAnnotated() instanceof Method accessor)
-                    || !accessor.isAnnotationPresent(SinceLevel.class)
-                    || accessor.getAnnotatedReturnType().isAnnotationPresent(Nullable.class)) {
+                    || !accessor.isAnnotationPresent(SinceLevel.class)) {
                 return JsonInclude.Value.empty();
+            }
+            if (accessor.getAnnotatedReturnType().isAnnotationPresent(Nullable.class)) {
+                return JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS);
             }
             return JsonInclude.Value.construct(
                     accessor.getReturnType().isPrimitive()

@@ -53,6 +53,8 @@ public final class Json {
                     .addDeserializer(Path.class, new PathDeserializer()))
             .build();
 
+    private static final ObjectMapper REQUEST_MAPPER = MAPPER.copy().registerModule(new FormatLevelModule());
+
     private Json() {}
 
     /** Returns the shared mapper, for trees and streaming. Callers must not reconfigure it. */
@@ -75,6 +77,11 @@ public final class Json {
 
     public static byte[] write(Object value) {
         return serialize(MAPPER.writer(), value);
+    }
+
+    /** As {@link #write(Object)}, without the newer fields that have their default, which an older replica would reject. */
+    public static byte[] writeRequest(Object value) {
+        return serialize(REQUEST_MAPPER.writer(), value);
     }
 
     /** Replaces {@code file} atomically with the indented form of {@code value}. */

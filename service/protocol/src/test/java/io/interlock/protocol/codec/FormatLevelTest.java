@@ -39,6 +39,7 @@ class FormatLevelTest {
     @Test
     void encodesDefaultsAsTheOlderRecordDoes() {
         assertThat(BinaryCodec.encode(PLAIN)).isEqualTo(BinaryCodec.encode(new OldItem(Code.OLD)));
+        assertThat(Json.writeRequest(PLAIN)).isEqualTo(Json.write(new OldItem(Code.OLD)));
         for (Item item : List.of(PLAIN, new Item(Code.NEW, 0L, true, List.of("a")))) {
             assertThat(BinaryCodec.decode(BinaryCodec.encode(item), Item.class)).isEqualTo(item);
         }
