@@ -1,18 +1,21 @@
 package io.interlock.core.state.supervision;
 
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A sorted map of immutable values whose copy costs O(1), because the first change after it clones the entries. */
+/** A map of immutable values whose copy costs O(1), because the first change after it clones the entries. */
 final class CopyOnWriteMap<K extends Comparable<K>, V> {
-    private NavigableMap<K, V> entries = new TreeMap<>();
+    private Map<K, V> entries = new HashMap<>();
+    private @Nullable List<V> cachedValues;
     private boolean isShared;
 
     CopyOnWriteMap<K, V> copy() {
         CopyOnWriteMap<K, V> copy = new CopyOnWriteMap<>();
         copy.entries = entries;
+        copy.cachedValues = cachedValues;
         copy.isShared = true;
         isShared = true;
         return copy;
@@ -23,16 +26,21 @@ final class CopyOnWriteMap<K extends Comparable<K>, V> {
         return entries.get(key);
     }
 
+    /** Returns the values in the order of their keys. */
     List<V> getValues() {
-        return List.copyOf(entries.values());
+        if (cachedValues == null) {
+            cachedValues = List.copyOf(new TreeMap<>(entries).values());
+        }
+        return cachedValues;
     }
 
     /** Removes {@code key} if {@code value} is null. */
     void setValue(K key, @Nullable V value) {
         if (isShared) {
-            entries = new TreeMap<>(entries);
+            entries = new HashMap<>(entries);
             isShared = false;
         }
+        cachedValues = null;
         entries.compute(key, (ignored, previous) -> value);
     }
 }
