@@ -84,7 +84,8 @@ record DecisionContext(
     }
 
     SafetyChecker createChecker() {
-        return new SafetyChecker(getTables(), state.getSupervision(), state.getTopology(), state.getRuleModes(), logTimeMs, loggedProof);
+        return new SafetyChecker(
+                getTables(), state.getSupervision(), state.getTopology(), state.getRuleModes(), logTimeMs, loggedProof);
     }
 
     /** Returns the current value of an outstanding or ended permit. */

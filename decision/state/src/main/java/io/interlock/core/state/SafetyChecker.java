@@ -14,10 +14,9 @@ import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.prover.ProofCodec;
 import io.interlock.core.rules.CommandEvaluator;
-import io.interlock.core.model.ModelDefinition;
-
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.Remedies;
 import io.interlock.core.rules.Verdict;
@@ -48,13 +47,14 @@ public final class SafetyChecker {
 
     /** Unless {@code loggedProof} is null, it replaces the search for the proofs of a command's own rules. */
     SafetyChecker(
-            NetworkTables tables, Supervision supervision,
+            NetworkTables tables,
+            Supervision supervision,
             TopologyState topology,
             RuleModes modes,
             long logTimeMs,
             @Nullable EncodedProof loggedProof) {
         this.loggedProof = loggedProof;
-this.supervision = supervision;
+        this.supervision = supervision;
         this.tables = tables;
         this.model = topology.getModel();
         this.logTimeMs = logTimeMs;
