@@ -69,3 +69,21 @@ decisions in one profile and is linear, so an archive of several 100,000 decisio
 - `-XX:+VerifySharedSpaces` ignored an empty or truncated file and four of five overwritten pages. For a page in the heap
   region, the JVM exited. The launcher therefore compares a `cksum` itself.
 - `up`, `bench` and `demo` do not use the cache. Creating it would cost more than one start saves.
+
+## Toward 3 s
+
+Five replicas with 4 cores each were killed under the storm. Figures are seconds from the launch until all stations are fresh.
+
+| Variant | Small archive | Archive of 37 MB |
+| --- | --- | --- |
+| 1.0.0, on other hosts at the same time | 3.0, 3.4, 3.5, 3.8 | 3.9, 4.0, 4.1, 4.3, 5.9, 6.6 |
+| Stores, TLS and model loaded one after the other | 3.4, 3.6 | 3.8, 4.3, 4.3 |
+| **Loaded in parallel**, alternating with the previous row | 3.7, 3.7 | 3.5, 3.7, 3.8 |
+| Parallel, and only: no `AlwaysPreTouch`; no `AOTReplayTraining`; two compiler threads; default thresholds; C1 only | 3.4; 3.9; 3.7; 3.9; 3.1 | |
+
+The target is missed. The JVM takes up to 1 s to reach `main`, the election waits for the fourth replica, and the profile of loading the model
+is flat. Gateways also closed all connections after 3 s without a leader, in one trial just as the leader appeared. The second column has
+the fix for that, which was not measured alone.
+
+The training run no longer has a simulated field, so that the cache holds no simulator. It thus leaves a gateway's station links untrained; that
+cost was not measured.

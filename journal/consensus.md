@@ -93,3 +93,5 @@ fail up to 40 ms apart, so that the survivors' logs differ:
 | Only: a replica that refuses a vote waits for that election too | 2 | 292 |
 | Only: after a pre-vote, none for a worse candidate | 12 | 417 |
 | Both | 0 | 236 |
+
+Only the package `replication.raft` uses MicroRaft, and `MicroRaftContractTest` pins what it assumes of the internals.

@@ -78,3 +78,17 @@ On bf7d8ae, all stations were fresh only after 5.09 s in one of four cluster kil
 | The replay took 2.3 s instead of 0.8 s. It included two model updates, each of which stalled it for about 0.5 s | A snapshot follows 1 s after each activation. We first blamed the replay's size and halved the snapshot interval, then reverted that |
 | The last stations took another 0.7 to 1.1 s in all four kills. We infer that they used IEC 104 and had a dispatched command, so that the leader waited for their old stream | It stops waiting once both gateways have reported a new stream |
 | The leader waited 100 ms for a [bound on log time](log-time.md) that no restarted peer has | A process that never had a bound does not wait |
+
+## No more suspensions
+
+They held up emergency openings, so they are gone. A pass that takes over 1 ms now starts the next one from a timer and not from a queued task,
+so that the loop polls its sockets in between. The effect of this change alone on a recovery was not measured.
+
+Slow checks on an unknown grid remain the problem. When all stations restarted and stayed down for 1.5 s, on
+[three sites](../docs/scale.md#three-sites) under the storm:
+
+| Evaluator | Slowest answer of each trial, ms |
+| --- | --- |
+| 1.0.0, with suspensions | 47, 53, 59, 59, 69, 75, 81, 94, 110, 137 |
+| With retained readings, which took 80% of the state thread's samples | 95, 125, 173, 212, 213, 287, 348, 467, 531, 1,106 |
+| The first version of the kernel, in JVMs 1 to 2 minutes old | 89, 109, 196, 229, 318; under a profiler 78, 391, 528 |
