@@ -92,3 +92,7 @@ Slow checks on an unknown grid remain the problem. When all stations restarted a
 | 1.0.0, with suspensions | 47, 53, 59, 59, 69, 75, 81, 94, 110, 137 |
 | With retained readings, which took 80% of the state thread's samples | 95, 125, 173, 212, 213, 287, 348, 467, 531, 1,106 |
 | The first version of the kernel, in JVMs 1 to 2 minutes old | 89, 109, 196, 229, 318; under a profiler 78, 391, 528 |
+
+**Open.** With the second evaluator, `--iec104-percent 100 --kinds KILL_CLUSTER` fails again: 6.8 and 10.2 s against 5 s, on a shared machine.
+The leader started to decide 2.0 and 3.3 s after its election, which was not profiled. Cold checks of 50 to 400 ms then took another 0.7
+and 3.7 s of its state thread, while telemetry waited between them.
