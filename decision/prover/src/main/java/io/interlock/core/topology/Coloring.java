@@ -67,6 +67,11 @@ public final class Coloring extends ColorEvidence {
                 certainComponents.getLabel(model.getSectionNodes(section).getInt(0))];
     }
 
+    /** Returns the components of the graph of certainly conducting edges. */
+    public ComponentLabels getCertainComponents() {
+        return certainComponents;
+    }
+
     public int getIslandCount() {
         return islandCount;
     }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param signedCount those that await a second operator
  * @param unlistedCount those without a point list row on which its gateways agree
  * @param points empty in lists and events
+ * @param unlistedPoints the ids of the unlisted ones among {@code points}
  */
 @SinceLevel(2)
 public record StationCommissioning(
@@ -22,7 +23,8 @@ public record StationCommissioning(
         long signedCount,
         long suspectedCount,
         long unlistedCount,
-        List<PointVerification> points)
+        List<PointVerification> points,
+        List<String> unlistedPoints)
         implements Resource {
     public StationCommissioning withoutPoints() {
         return new StationCommissioning(
@@ -35,6 +37,7 @@ public record StationCommissioning(
                 signedCount,
                 suspectedCount,
                 unlistedCount,
+                List.of(),
                 List.of());
     }
 }

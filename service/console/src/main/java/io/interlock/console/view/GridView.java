@@ -1,6 +1,7 @@
 package io.interlock.console.view;
 
 import io.interlock.core.api.LastKnownValue;
+import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.RejectedException;
@@ -11,23 +12,17 @@ import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.Color;
 import io.interlock.core.topology.Coloring;
 import io.interlock.core.topology.SectionColor;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.protocol.http.GridColoring;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.StationColoring;
-import io.interlock.protocol.http.StationSummary;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +44,9 @@ public final class GridView {
     private final Map<Integer, LastKnownValue> lastKnownByPoint = new HashMap<>();
     private final long pendingOverrideCount;
     private final long inDoubtCount;
-    private @Nullable List<StationSummary> summaries;
+    private final long unacknowledgedAlarmCount;
+    private final int[] tripCounts;
+    private @Nullable GridSummary summary;
 
     public GridView(InterlockState state) {
         version = state.getVersion();
@@ -71,6 +68,16 @@ public final class GridView {
         pendingOverrideCount = state.getOverrides().stream()
                 .filter(override -> override.state() == RuleOverride.State.REQUESTED)
                 .count();
+        unacknowledgedAlarmCount = state.getAlarms().stream()
+                .filter(alarm -> alarm.acknowledgedBy() == null)
+                .count();
+        tripCounts = new int[links.size()];
+        for (int device = 0; device < model.getSwitchCount(); device++) {
+            OpenSwitch open = topology.getReading(device) == Reading.CLOSED ? null : state.findOpenSwitch(device);
+            if (open != null && open.cause() == OpenSwitch.Cause.TRIPPED) {
+                tripCounts[model.getPointStation(device)]++;
+            }
+        }
     }
 
     /** Returns the index of {@code stationId}, or throws a not-found rejection. */
@@ -98,6 +105,10 @@ public final class GridView {
         return inDoubtCount;
     }
 
+    public long getUnacknowledgedAlarmCount() {
+        return unacknowledgedAlarmCount;
+    }
+
     public boolean hasSameModel(GridView other) {
         return modelHash.equals(other.modelHash);
     }
@@ -118,13 +129,13 @@ public final class GridView {
     }
 
     public GridOverview getOverview(@Nullable GridView base) {
-        List<StationSummary> current = getSummaries();
-        List<StationSummary> changed = IntStream.range(0, current.size())
-                .filter(station -> base == null
-                        || !current.get(station).equals(base.getSummaries().get(station)))
-                .mapToObj(current::get)
-                .toList();
-        return new GridOverview(version, base == null, changed);
+        GridSummary baseSummary = base == null ? null : base.getSummary();
+        return new GridOverview(
+                version,
+                base == null,
+                modelHash,
+                getSummary().listChangedStations(baseSummary),
+                getSummary().listChangedLines(baseSummary));
     }
 
     public List<StationLink> getLinks(@Nullable GridView base) {
@@ -169,63 +180,10 @@ public final class GridView {
                 lastKnown);
     }
 
-    private List<StationSummary> getSummaries() {
-        if (summaries == null) {
-            int[] islandNumbers = rankIslands();
-            summaries = IntStream.range(0, links.size())
-                    .mapToObj(station -> summarizeStation(station, islandNumbers))
-                    .toList();
+    private GridSummary getSummary() {
+        if (summary == null) {
+            summary = new GridSummary(topology, coloring, links, tripCounts);
         }
-        return summaries;
-    }
-
-    /** Numbers the islands by size, so that a change in a small island does not renumber the large ones. */
-    private int[] rankIslands() {
-        int[] sizes = new int[coloring.getIslandCount()];
-        IntStream.range(0, model.getSectionCount())
-                .map(coloring::getIsland)
-                .filter(island -> island >= 0)
-                .forEach(island -> sizes[island]++);
-        List<Integer> ranking = IntStream.range(0, sizes.length)
-                .boxed()
-                .sorted(Comparator.comparingInt(island -> -sizes[island]))
-                .toList();
-        int[] numbers = new int[sizes.length];
-        for (int rank = 0; rank < numbers.length; rank++) {
-            numbers[ranking.get(rank)] = rank + 1;
-        }
-        return numbers;
-    }
-
-    private StationSummary summarizeStation(int station, int[] islandNumbers) {
-        Set<Integer> islands = new TreeSet<>();
-        double maxKv = 0;
-        boolean hasEarth = false;
-        int unsuppliedLoadCount = 0;
-        for (int node = model.getFirstNode(station); node < model.getFirstNode(station + 1); node++) {
-            int section = model.getNodeSection(node);
-            SectionColor color = coloring.getColor(section);
-            maxKv = Math.max(maxKv, model.getNode(node).nominalKv());
-            hasEarth |= color.color() == Color.EARTHED && color.certainty() == Certainty.CERTAIN;
-            if (coloring.getIsland(section) >= 0) {
-                islands.add(islandNumbers[coloring.getIsland(section)]);
-            } else {
-                unsuppliedLoadCount += model.getNodeLoads(node).size();
-            }
-        }
-        int unknownPointCount = (int) model.getStationPoints(station)
-                .intStream()
-                .filter(point -> topology.getReading(point).isUnknown())
-                .count();
-        return new StationSummary(
-                model.getStations().getId(station),
-                model.getStations().getName(station),
-                maxKv,
-                links.get(station).status(),
-                links.get(station).problems(),
-                List.copyOf(islands),
-                unknownPointCount,
-                hasEarth,
-                unsuppliedLoadCount);
+        return summary;
     }
 }

@@ -78,6 +78,10 @@ public final class Commissioning {
     }
 
     public StationCommissioning summarizePoints(List<PointVerification> points) {
+        List<String> unlistedPoints = points.stream()
+                .map(PointVerification::id)
+                .filter(id -> findRowHash(id) == null)
+                .toList();
         return new StationCommissioning(
                 evidence.station(),
                 requiresVerified(),
@@ -89,7 +93,8 @@ public final class Commissioning {
                         .filter(point -> !point.verified() && !point.signedBy().isEmpty())
                         .count(),
                 points.stream().filter(PointVerification::suspected).count(),
-                points.stream().filter(point -> findRowHash(point.id()) == null).count(),
-                points);
+                unlistedPoints.size(),
+                points,
+                unlistedPoints);
     }
 }

@@ -54,6 +54,7 @@ public final class EventHub implements AutoCloseable {
             long elapsedMs,
             long pendingOverrideCount,
             long inDoubtCount,
+            long unacknowledgedAlarmCount,
             ReplicaStatus replica) {}
 
     private final ReplicaService service;
@@ -227,6 +228,7 @@ public final class EventHub implements AutoCloseable {
                 TimeUnit.NANOSECONDS.toMillis(elapsedNs),
                 view.getPendingOverrideCount(),
                 view.getInDoubtCount(),
+                view.getUnacknowledgedAlarmCount(),
                 service.getStatus());
     }
 

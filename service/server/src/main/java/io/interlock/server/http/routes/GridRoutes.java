@@ -4,6 +4,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 
 import io.interlock.console.diagram.StationDiagram;
 import io.interlock.console.diagram.StationLayout;
+import io.interlock.console.network.NetworkDiagram;
 import io.interlock.console.view.ElementResolver;
 import io.interlock.console.view.GridView;
 import io.interlock.console.view.ModelSearch;
@@ -13,6 +14,7 @@ import io.interlock.protocol.http.GridColoring;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
+import io.interlock.replica.QueryClass;
 import io.interlock.server.http.events.EventHub;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
@@ -21,6 +23,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,6 +32,7 @@ import java.util.stream.Collectors;
 /** Views of the grid, schedules and plans. None of them changes state. */
 final class GridRoutes {
     private final RouteContext context;
+    private final NetworkDiagramCache networkDiagrams = new NetworkDiagramCache();
 
     GridRoutes(RouteContext context) {
         this.context = context;
@@ -53,6 +57,8 @@ final class GridRoutes {
                                 "/v1/stations/{station}/diagram",
                                 "Get the geometry of a station's single-line diagram")
                         .replyWith(StationDiagram.class, this::drawStation),
+                Route.define(GET, "/v1/network-diagram", "Get a position for each station, and the lines between them")
+                        .replyWith(NetworkDiagram.class, this::drawNetwork),
                 Route.define(GET, "/v1/links", "List the age and gateways of every station link")
                         .replyWithList(
                                 StationLink.class,
@@ -74,6 +80,15 @@ final class GridRoutes {
 
     private CompletableFuture<Content> readView(Exchange exchange, Function<GridView, ?> query) {
         return context.readState(exchange, state -> query.apply(new GridView(state)));
+    }
+
+    private CompletableFuture<Content> drawNetwork(Exchange exchange) {
+        return context.service()
+                .queryStateCopy(
+                        exchange.getUser().name(),
+                        QueryClass.INTERACTIVE,
+                        state -> Map.entry(state.getEncodedModel().hash(), state.getModel()))
+                .thenCompose(model -> networkDiagrams.getDiagram(model.getValue(), model.getKey()));
     }
 
     private CompletableFuture<Content> drawStation(Exchange exchange) {
