@@ -18,4 +18,5 @@ a connection closes on such a gateway message. Archive entries must also keep th
   upgraded first, and omit new request fields at their default.
 - An old follower logs a verification mismatch when the new evaluator gives other reasons. The logged outcome stands.
 - Gateways first: 17,324 requests, none failed, slowest 174 ms. Replicas first: 20 of 17,233 failed with status 429, and p99
-  was 911 ms; the check did not keep those logs, and now fails on any failed request.
+  was 911 ms; the check did not keep those logs, and now fails on any failed request. A second run failed 3 of 13,800 in the
+  same way (p99 192 ms). **This is open.** We suspect that a just restarted leader cannot keep up with the flood.
