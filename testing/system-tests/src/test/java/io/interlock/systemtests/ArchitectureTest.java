@@ -10,7 +10,12 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.interlock.core.api.Permit;
+import io.interlock.core.kernel.Authorization;
+import io.interlock.core.kernel.Kernel;
+import io.interlock.core.telemetry.FieldCommand;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -38,6 +43,36 @@ class ArchitectureTest {
                         "com.fasterxml.jackson.annotation",
                         "it.unimi.dsi.fastutil..")
                 .check(CLASSES);
+    }
+
+    @Test
+    void kernelDependsOnlyOnTheModel() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.interlock.core.kernel..")
+                .should()
+                .dependOnClassesThat(JavaClass.Predicates.resideInAPackage("io.interlock..")
+                        .and(JavaClass.Predicates.resideOutsideOfPackages(
+                                "io.interlock.core",
+                                "io.interlock.core.format",
+                                "io.interlock.core.model",
+                                "io.interlock.core.kernel..")))
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyTheKernelAuthorizesAPermitOrAFieldCommand() {
+        assertThat(CLASSES.get(Authorization.class).getConstructorCallsToSelf())
+                .isNotEmpty()
+                .allMatch(call -> call.getOriginOwner().isEquivalentTo(Kernel.class));
+        for (Class<?> type : List.of(Permit.class, FieldCommand.class)) {
+            assertThat(CLASSES.get(type).getConstructorCallsToSelf())
+                    .filteredOn(call -> !call.getOriginOwner().isEquivalentTo(type)
+                            && !call.getOriginOwner().getPackageName().startsWith("io.interlock.benchmarks"))
+                    .isNotEmpty()
+                    .allMatch(
+                            call -> call.getOrigin().getRawParameterTypes().contains(CLASSES.get(Authorization.class)));
+        }
     }
 
     @Test

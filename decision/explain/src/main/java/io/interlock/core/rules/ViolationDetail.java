@@ -88,7 +88,7 @@ record ViolationDetail(String text, Evidence evidence, List<String> loads) {
         IntList devices = new IntArrayList();
         Frame frame = firstFrame;
         for (Evidence evidence = first;
-                evidence.switches().intStream().allMatch(texts::readsClosed);
+                evidence.switches().intStream().filter(canSeparate).allMatch(texts::readsClosed);
                 evidence = tracePath.apply(frame)) {
             int device = evidence.switches()
                     .intStream()

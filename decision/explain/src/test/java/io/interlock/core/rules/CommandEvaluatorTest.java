@@ -72,6 +72,27 @@ class CommandEvaluatorTest {
     }
 
     @Test
+    void namesTheClosedDisconnectorsThatPreventEarthing() {
+        scenario.setReading("Q3", Reading.CLOSED);
+
+        assertThat(getReasons(closeDevice("E")).getFirst().message())
+                .contains(": disconnector Q3 at Crewe is closed, so the section is not isolated;");
+    }
+
+    @Test
+    void saysWhyACommandIsPermitted() {
+        CommandEvaluator evaluator = new CommandEvaluator(scenario.getState(), RuleModes.DEFAULTS, point -> 240);
+
+        PermitBasis basis = evaluator.explainApproval(
+                evaluator.checkCommand(toCommand(closeDevice("E"))).approval());
+
+        assertThat(basis.summary())
+                .isEqualTo(
+                        "Permitted because disconnector Q1 at Ashby, disconnector Q2 at Brent and disconnector Q3 at Crewe were open, 0.2 s old.");
+        assertThat(basis.readings()).contains(new PermitBasis.KnownReading("Q3", "C", Reading.OPEN, 240L));
+    }
+
+    @Test
     void insertsNamesVerbatim() {
         assertThat(MessageTemplate.REFUSAL.formatText(Map.of("command", "{finding} $1", "finding", "%s", "remedy", "")))
                 .isEqualTo("Cannot {finding} $1: %s.");

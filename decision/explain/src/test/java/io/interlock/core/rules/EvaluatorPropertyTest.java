@@ -2,10 +2,13 @@ package io.interlock.core.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.prover.ProofCodec;
 import io.interlock.core.rules.oracle.RandomScenario;
 import io.interlock.core.rules.oracle.Scenario;
 import io.interlock.core.topology.Certainty;
@@ -83,6 +86,31 @@ class EvaluatorPropertyTest {
             assertThat(hasLockedReason(bounded) || getCodes(bounded).containsAll(expected))
                     .isTrue();
             assertThat(bounded.approval() != null).isEqualTo(bounded.reasons().isEmpty());
+        });
+    }
+
+    @Test
+    void acceptsEveryProofAfterItWasLogged() {
+        forEachCase(SEED_COUNT / 5, testCase -> {
+            Verdict.Approval approval = testCase.verdict().approval();
+            if (approval != null) {
+                GridModel model = testCase.getModel();
+                Command command = approval.authorization().getCommand();
+                Movement movement = Movement.of(model, command);
+                byte[] bytes = ProofCodec.encodeProofs(model, movement, approval.proofs());
+                assertThat(ProofCodec.decodeProofs(model, movement, bytes)).isEqualTo(approval.proofs());
+                assertThat(testCase.scenario()
+                                .createChecker()
+                                .withLoggedProofs(approval.proofs())
+                                .checkCommand(command)
+                                .approval())
+                        .isNotNull();
+                assertThat(testCase.scenario()
+                                .createChecker()
+                                .explainApproval(approval)
+                                .summary())
+                        .startsWith("Permitted because");
+            }
         });
     }
 

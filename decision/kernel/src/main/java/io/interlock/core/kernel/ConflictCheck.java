@@ -13,6 +13,7 @@ import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.GridModel;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,7 +49,7 @@ final class ConflictCheck {
     List<Claim> findConflicts(List<ProtectedPermit> candidates) {
         List<Question> questions = new ArrayList<>();
         candidates.forEach(candidate -> addQuestions(candidate, questions));
-        questions.sort(Comparator.comparing(Question::permit, getSearchOrder()));
+        questions.sort(getSearchOrder());
         Influence influence = new Influence(
                 movement,
                 addPermit(facts),
@@ -86,14 +87,17 @@ final class ConflictCheck {
     }
 
     /**
-     * For an opening, the first conflict must have the longest remaining wait. Devices are numbered by station, so
-     * near permits come next. No cache affects the order.
+     * For an opening, the first conflict must have the longest remaining wait. The costliest rule comes last. Devices
+     * are numbered by station, so near permits come first. No cache affects the order.
      */
-    private Comparator<OutstandingCommand> getSearchOrder() {
-        return Comparator.<OutstandingCommand>comparingLong(permit ->
-                        movement.isOpening() && permit.isDispatched() ? -permit.windowEndMs() : Long.MAX_VALUE)
-                .thenComparingInt(permit -> permit.command().device() ^ command.device())
-                .thenComparing(OutstandingCommand::permitId);
+    private Comparator<Question> getSearchOrder() {
+        return Comparator.<Question>comparingLong(
+                        question -> movement.isOpening() && question.permit().isDispatched()
+                                ? -question.permit().windowEndMs()
+                                : Long.MAX_VALUE)
+                .thenComparing(question -> question.obligation().rule() == ReasonCode.DISCONNECTOR_IN_TRAVEL)
+                .thenComparingInt(question -> question.permit().command().device() ^ command.device())
+                .thenComparing(question -> question.permit().permitId());
     }
 
     private @Nullable Claim checkGain(Question question, Influence influence) {

@@ -161,7 +161,7 @@ public final class ProofSearch implements Prover {
         Budget budget = new Budget(
                 workspace,
                 claim.kind() == Claim.Kind.NO_CONFLICT
-                        ? remainingConflictSteps - remainingConflictSteps / 2
+                        ? Math.max(remainingConflictSteps / 4, stepLimit / 256)
                         : Math.min(remainingConflictSteps, SHORT_SEARCH_STEPS / 4));
         Solution solution = solveWithin(claim.formula(), claim.facts(), budget);
         remainingConflictSteps -= budget.getUsedSteps();

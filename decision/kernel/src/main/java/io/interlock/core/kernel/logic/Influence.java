@@ -137,7 +137,7 @@ public final class Influence {
 
     /** Bounds only the smaller side. */
     private Sides findSides(View view) {
-        if (view.getValue(movement.kind() == SwitchKind.BREAKER ? EdgeKind.BREAKER : EdgeKind.ISOLATOR)
+        if (view.getValue((movement.kind() == SwitchKind.BREAKER ? EdgeKind.BREAKER : EdgeKind.ISOLATOR).ordinal())
                 != Truth.UNCERTAIN) {
             return new Sides(EMPTY, EMPTY);
         }

@@ -169,7 +169,8 @@ public final class ProofChecker {
                     .map(part -> replaceOperand(junction.isAll(), operands, index, part))
                     .toList();
         }
-        return junction.isAll()
+        // An empty disjunction is false, but the formula around it need not be.
+        return junction.isAll() || operands.isEmpty()
                 ? List.of(formula)
                 : IntStream.range(0, operands.size())
                         .mapToObj(index -> replaceOperand(

@@ -5,6 +5,8 @@ import static io.interlock.core.kernel.logic.Truth.TRUE;
 import static io.interlock.core.kernel.logic.Truth.UNCERTAIN;
 
 import io.interlock.core.model.EdgeKind;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Selects the edges that a rule follows: each kind conducts always, never, or (UNCERTAIN) if its switch is closed. */
 public enum View {
@@ -22,35 +24,28 @@ public enum View {
     /** The paths that count as the bypass of a disconnector. */
     SWITCHES_ONLY(UNCERTAIN, UNCERTAIN, FALSE, FALSE, FALSE);
 
-    private final Truth breakers;
-    private final Truth isolators;
-    private final Truth lines;
-    private final Truth transformers;
-    private final Truth externalNetworks;
+    @SuppressWarnings("ImmutableEnumChecker") // It is never written or exposed.
+    private final Truth[] valuesByKind;
 
     View(Truth breakers, Truth isolators, Truth lines, Truth transformers, Truth externalNetworks) {
-        this.breakers = breakers;
-        this.isolators = isolators;
-        this.lines = lines;
-        this.transformers = transformers;
-        this.externalNetworks = externalNetworks;
+        valuesByKind = Arrays.stream(EdgeKind.values())
+                .map(kind -> switch (kind) {
+                    case BREAKER -> breakers;
+                    case ISOLATOR -> isolators;
+                    case LINE -> lines;
+                    case TRANSFORMER -> transformers;
+                    case EXTERNAL -> externalNetworks;
+                })
+                .toArray(Truth[]::new);
     }
 
-    public Truth getValue(EdgeKind kind) {
-        return switch (kind) {
-            case BREAKER -> breakers;
-            case ISOLATOR -> isolators;
-            case LINE -> lines;
-            case TRANSFORMER -> transformers;
-            case EXTERNAL -> externalNetworks;
-        };
+    Truth getValue(int kindOrdinal) {
+        return valuesByKind[kindOrdinal];
     }
 
     boolean includesView(View other) {
-        return breakers.isAtLeast(other.breakers)
-                && isolators.isAtLeast(other.isolators)
-                && lines.isAtLeast(other.lines)
-                && transformers.isAtLeast(other.transformers)
-                && externalNetworks.isAtLeast(other.externalNetworks);
+        return this == other
+                || IntStream.range(0, valuesByKind.length)
+                        .allMatch(kind -> getValue(kind).isAtLeast(other.getValue(kind)));
     }
 }

@@ -84,7 +84,7 @@ public final class WorldSet {
     }
 
     public Truth getEdgeValue(Frame frame, int edge) {
-        Truth value = frame.view().getValue(adjacency.getKind(edge));
+        Truth value = frame.view().getValue(adjacency.getKindOrdinal(edge));
         return value != Truth.UNCERTAIN ? value : getPointValue(frame, adjacency.getElement(edge));
     }
 
