@@ -102,11 +102,15 @@ final class MonitoredObject {
 
     /** Applies a spontaneous or cyclic value, and returns true if a poll should follow at once. */
     boolean applyEvent(int eventValue) {
+        boolean wasChange = latestEvent.isChange();
         if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
             if (latestEvent.isPresent() && address == point.address()) {
                 station.getStream().appendPassedValue(pointIndex, latestEvent.getRawValue());
             }
             latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue));
+        }
+        if (wasChange || latestEvent.isChange()) {
+            station.getMonitor().recordChange(latestEvent);
         }
         return applyUndatedValue(eventValue);
     }

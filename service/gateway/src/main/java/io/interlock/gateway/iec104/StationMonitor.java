@@ -1,6 +1,7 @@
 package io.interlock.gateway.iec104;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.AlarmCode;
@@ -12,10 +13,12 @@ import io.interlock.protocol.gateway.ObjectEvent;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,13 @@ import org.slf4j.LoggerFactory;
 final class StationMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(StationMonitor.class);
     private static final long ALARM_DELAY_NS = SECONDS.toNanos(10);
+
+    /** The gateways poll at different times, so another one may have raised the alarm after this long. */
+    private static final long EARLIEST_ALARM_DELAY_NS = SECONDS.toNanos(8);
+
+    /** Limits the reports that a chattering contact can cause. */
+    private static final long MIN_PUBLICATION_INTERVAL_NS = MILLISECONDS.toNanos(20);
+
     private static final String ALARM_MESSAGE =
             "Interrogation replies contradict the latest event of these points, so they are unknown. Either the station answers from a stale cache, or an event was lost. Clear the alarm only if the replies are correct.";
 
@@ -35,7 +45,15 @@ final class StationMonitor {
     private final GatewayAlarms alarms;
     private final DiagnosisReporter reporter;
     private final Map<ObjectKey, UnconfirmedEvent> events = new LinkedHashMap<>();
-    private List<ObjectEvent> sharedEvents = List.of();
+
+    /** The objects that have changed on the current connection. Another gateway's event of those may be older. */
+    private final Set<UnconfirmedEvent> changedObjects = new HashSet<>();
+
+    private List<ObjectEvent> publishedEvents = List.of();
+    private List<ObjectEvent> otherGatewayEvents = List.of();
+    private boolean isPublicationSuperseded;
+    private boolean isPublicationScheduled;
+    private long nextPublicationNs;
     private List<String> alarmPoints = List.of();
     private boolean isReceivingEvents;
     private @Nullable String problem;
@@ -47,6 +65,7 @@ final class StationMonitor {
         this.loop = loop;
         this.alarms = alarms;
         this.reporter = reporter;
+        nextPublicationNs = loop.getMonotonicTimeNs();
         for (PointAddress point : station.points()) {
             point.listMonitoredAddresses()
                     .forEach(address -> events.put(new ObjectKey(point.point(), address), new UnconfirmedEvent()));
@@ -73,7 +92,21 @@ final class StationMonitor {
     void recordTransferEnd() {
         if (isReceivingEvents) {
             isReceivingEvents = false;
+            changedObjects.clear();
             publishEvents();
+        }
+    }
+
+    /** Shares {@code event} before the next poll ends, because this gateway may fail by then. */
+    void recordChange(UnconfirmedEvent event) {
+        changedObjects.add(event);
+        if (!isPublicationScheduled) {
+            isPublicationScheduled = true;
+            loop.schedule(Math.max(0, nextPublicationNs - loop.getMonotonicTimeNs()), () -> {
+                isPublicationScheduled = false;
+                nextPublicationNs = loop.getMonotonicTimeNs() + MIN_PUBLICATION_INTERVAL_NS;
+                publishEvents();
+            });
         }
     }
 
@@ -85,8 +118,10 @@ final class StationMonitor {
                 changes.add(new ObjectEvent(key.point(), key.address(), event.getRawValue()));
             }
         });
-        if (!changes.equals(sharedEvents)) {
-            sharedEvents = changes;
+        if (!changes.equals(publishedEvents)
+                || (isPublicationSuperseded && !Set.copyOf(changes).equals(Set.copyOf(otherGatewayEvents)))) {
+            publishedEvents = changes;
+            isPublicationSuperseded = false;
             reporter.reportUnconfirmedEvents(station.getId(), changes);
         }
         updateAlarm();
@@ -104,22 +139,39 @@ final class StationMonitor {
         reporter.reportProblem(station.getId(), text);
     }
 
-    /** A gateway that receives the events itself keeps its own, and shares them after its next poll if they differ. */
     private void adoptEvents(List<ObjectEvent> received) {
-        sharedEvents = received.stream()
+        List<ObjectEvent> previous = otherGatewayEvents;
+        otherGatewayEvents = received.stream()
                 .filter(event -> events.containsKey(new ObjectKey(event.point(), event.address())))
                 .toList();
-        if (!isReceivingEvents) {
-            Map<UnconfirmedEvent, Integer> valuesByEvent = new HashMap<>();
-            sharedEvents.forEach(
-                    event -> valuesByEvent.put(getEvent(event.point(), event.address()), event.rawValue()));
-            events.values().forEach(event -> event.adoptChange(valuesByEvent.get(event)));
-            updateAlarm();
+        // The leader retains only the latest report for gateways that connect later.
+        isPublicationSuperseded = true;
+        Map<UnconfirmedEvent, Integer> values = indexValues(otherGatewayEvents);
+        Map<UnconfirmedEvent, Integer> previousValues = indexValues(previous);
+        for (UnconfirmedEvent event : events.values()) {
+            Integer value = values.get(event);
+            boolean wasReported = Objects.equals(previousValues.get(event), event.getRawValue());
+            boolean hasOwnEvent = changedObjects.contains(event) || (event.isChange() && !wasReported);
+            if (!isReceivingEvents || (!hasOwnEvent && (value != null || wasReported))) {
+                event.adoptChange(value);
+            } else if (value == null
+                    && wasReported
+                    && event.getContradictionDurationNs(loop.getMonotonicTimeNs()) >= EARLIEST_ALARM_DELAY_NS) {
+                // Operators may have cleared the other gateway's alarm before this one raised its own.
+                event.discardEvent();
+            }
         }
+        updateAlarm();
+    }
+
+    private Map<UnconfirmedEvent, Integer> indexValues(List<ObjectEvent> objectEvents) {
+        Map<UnconfirmedEvent, Integer> values = new HashMap<>();
+        objectEvents.forEach(event -> values.put(getEvent(event.point(), event.address()), event.rawValue()));
+        return values;
     }
 
     private void updateAlarm() {
-        List<String> points = sharedEvents.stream()
+        List<String> points = publishedEvents.stream()
                 .filter(event -> isAlarmDue(getEvent(event.point(), event.address())))
                 .map(ObjectEvent::point)
                 .distinct()
