@@ -11,6 +11,7 @@ import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALU
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.telemetry.PointValue;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
@@ -29,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Polls of stations that deviate from a prompt, complete and current general interrogation. */
 class Iec104PollTest extends AbstractIec104Test {
+    private static final ObjectEvent CLOSING_EVENT = new ObjectEvent("A.Q0", 1, SWITCH_STATE_CLOSED_VALUE);
+
     private void contradictReplies() {
         linkStation(Map.of());
         station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
@@ -87,11 +90,72 @@ class Iec104PollTest extends AbstractIec104Test {
     void distrustsAReplyThatContradictsTheEventOfAnotherGateway() {
         dialStation(Map.of());
         runForMs(90);
-        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents(
-                "A", List.of(new ObjectEvent("A.Q0", 1, SWITCH_STATE_CLOSED_VALUE))));
+        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(CLOSING_EVENT)));
         runForMs(5000);
 
         assertThat(leader.getValues("A.Q0")).containsExactly(UNCONFIRMED);
+    }
+
+    @Test
+    void sharesAnEventBeforeThePollThatItTriggersEnds() {
+        linkStation(Map.of());
+        holdInterrogation();
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+        runForMs(10);
+
+        assertThat(leader.listMessages(GatewayToReplica.UnconfirmedEventReport.class))
+                .flatMap(GatewayToReplica.UnconfirmedEventReport::events)
+                .containsExactly(CLOSING_EVENT);
+    }
+
+    @Test
+    void followsAnEventThatOnlyTheOtherConnectionReceived() {
+        linkStation(Map.of());
+        relayEvents(CLOSING_EVENT);
+        assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, UNCONFIRMED);
+
+        relayEvents();
+        assertThat(leader.getValues("A.Q0")).endsWith(OPEN);
+    }
+
+    @Test
+    void ignoresAnOlderEventOfAnotherGateway() {
+        linkStation(Map.of());
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_OFF);
+        runForMs(650);
+        relayEvents(CLOSING_EVENT);
+
+        assertThat(leader.getValues("A.Q0")).endsWith(OPEN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,UNCONFIRMED", "6000,OPEN"})
+    void discardsItsOwnEventOnlyIfAnotherGatewaysAlarmCanHaveBeenCleared(long delayMs, PointValue expected) {
+        contradictReplies();
+        relayEvents(CLOSING_EVENT);
+        runForMs(delayMs);
+        relayEvents();
+
+        assertThat(leader.getValues("A.Q0")).endsWith(expected);
+    }
+
+    private void relayEvents(ObjectEvent... events) {
+        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(events)));
+        runForMs(650);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"700,true", "1300,false", "3100,false", "20100,false"})
+    void neverDatesAnUnterminatedReplyFromALaterPoll(long delayMs, boolean isKnown) {
+        station.interrogationHandler = request -> {
+            station.confirmRequest(request);
+            station.repliesByAddress.values().forEach(reply -> station.sendAsduLater(reply, delayMs));
+        };
+        linkStation(Map.of("interrogationTermination", false));
+        runForMs(60_000);
+
+        assertThat(leader.getValues("A.Q0")).containsOnly(isKnown ? OPEN : BAD_QUALITY);
     }
 
     @Test

@@ -82,6 +82,14 @@ final class DataTransfer {
         return poller != null && poller.tryReplaceNextPoll(request);
     }
 
+    /** Records a read of another master. A station may take any common address that has no poll as a broadcast. */
+    void recordRelayedRead(Asdu request) {
+        Poller target = pollersByCommonAddress.get(request.commonAddress());
+        for (Poller poller : target == null ? pollersByCommonAddress.values() : List.of(target)) {
+            poller.recordRelayedRead(request.objects().getFirst().address());
+        }
+    }
+
     /** Call it after each command, frame and timer. */
     void sendDueRequests(long nowNs) {
         commands.advanceQueue(toStationClockMs.applyAsLong(nowNs));

@@ -14,6 +14,7 @@ import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
+import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
@@ -144,7 +145,13 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     @Override
     public void relayAsdu(byte[] asdu) {
-        runIfOpen(() -> link.sendAsdu(asdu, loop.getMonotonicTimeNs()));
+        runIfOpen(() -> {
+            Asdu request = AsduCodec.decodeAsdu(asdu);
+            if (request != null && request.type() == AsduType.C_RD_NA_1) {
+                transfer.recordRelayedRead(request);
+            }
+            link.sendAsdu(asdu, loop.getMonotonicTimeNs());
+        });
     }
 
     @Override

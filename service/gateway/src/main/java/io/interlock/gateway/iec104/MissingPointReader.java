@@ -34,6 +34,7 @@ final class MissingPointReader {
     private final Set<Integer> outstandingAddresses = new LinkedHashSet<>();
     private final Map<Integer, Long> overdueSendTimesNs = new HashMap<>();
     private final Set<Integer> repeatedAddresses = new HashSet<>();
+    private final Map<Integer, Integer> relayedCountsByAddress = new HashMap<>();
     private long lastProgressNs;
 
     MissingPointReader(RequestSender sender, int commonAddress) {
@@ -47,6 +48,17 @@ final class MissingPointReader {
         if (overdueSendTimeNs == null || nowNs - overdueSendTimeNs > OVERDUE_RETRY_INTERVAL_NS) {
             unsentAddresses.add(address);
         }
+    }
+
+    void addRelayedRead(int address) {
+        relayedCountsByAddress.merge(address, 1, Integer::sum);
+    }
+
+    /** Returns true if a response for {@code address} may answer a read of the SCADA, which may be older than the poll. */
+    boolean acceptRelayedResponse(int address) {
+        boolean isRelayed = relayedCountsByAddress.containsKey(address);
+        relayedCountsByAddress.computeIfPresent(address, (key, count) -> count == 1 ? null : count - 1);
+        return isRelayed;
     }
 
     /** Sends the reads that fit in the window, and returns true once none is awaited. */

@@ -23,7 +23,7 @@ final class Poller {
     /** Shortly after TCP's retransmission at about 6 s. The next one, at 13 s, would delay the recovery from a partition. */
     private static final long TIMEOUT_NS = SECONDS.toNanos(8);
 
-    /** Without a termination, a reply that omits a point ends after this much silence. */
+    /** After this much silence, a reply is diagnosed as unterminated instead of slow. */
     private static final long END_OF_REPLY_TIMEOUT_NS = MILLISECONDS.toNanos(500);
 
     private static final long MAX_AGE_NS = MILLISECONDS.toNanos(StationLink.MAX_AGE_MS);
@@ -34,6 +34,7 @@ final class Poller {
     private final PollSchedule schedule;
     private final LongConsumer completionListener;
     private final MissingPointReader reader;
+    private final UnterminatedReply unterminatedReply = new UnterminatedReply();
     private final Map<Integer, MonitoredObject> objectsByAddress = new LinkedHashMap<>();
 
     /** Data before the confirmation. It belongs to the reply only if the termination follows without a confirmation. */
@@ -43,6 +44,8 @@ final class Poller {
     private int qualifier;
     private @Nullable Asdu waitingRelayedRequest;
     private boolean isRelayed;
+    private int previousQualifier;
+    private boolean isPreviousRelayed;
     private boolean isDiscarded;
     private boolean isPublished;
     private @Nullable String rejection;
@@ -81,7 +84,8 @@ final class Poller {
     /** Ends a poll that waits for nothing more, and starts one that is due. Call it after each frame and timer. */
     void advancePoll(boolean isSelectOutstanding, long nowNs) {
         if (phase == Phase.CONFIRMED && !settings.expectsInterrogationTermination()) {
-            if (nowNs - lastResponseNs > END_OF_REPLY_TIMEOUT_NS || hasAllObjects()) {
+            if (unterminatedReply.isComplete(nowNs - lastResponseNs)) {
+                unterminatedReply.endReply();
                 endReply(nowNs);
             }
         } else if (phase == Phase.CONFIRMED && schedule.isNearlyStale(nowNs) && hasAllObjects()) {
@@ -133,18 +137,19 @@ final class Poller {
 
     /** Processes a mirrored interrogation, and returns true if the gateway originated it. */
     boolean acceptInterrogationResponse(Asdu response, long nowNs) {
-        if (response.objects().getFirst().value() != qualifier || response.cause() == Cause.DEACTIVATION_CONFIRMATION) {
-            return false;
+        int responseQualifier = response.objects().getFirst().value();
+        boolean isTermination = response.cause() == Cause.ACTIVATION_TERMINATION;
+        if (responseQualifier != qualifier || response.cause() == Cause.DEACTIVATION_CONFIRMATION) {
+            return isTermination && isOwnReplyCause(responseQualifier);
         }
         lastResponseNs = nowNs;
         boolean isOutstanding = phase == Phase.REQUESTED || phase == Phase.CONFIRMED;
-        boolean isTermination = response.cause() == Cause.ACTIVATION_TERMINATION;
         // The previous poll may have ended before its termination arrived.
         boolean isLateTermination = isTermination
                 && phase != Phase.CONFIRMED
                 && (!settings.expectsInterrogationTermination() || (rejection != null && earlyValues.isEmpty()));
         if (isLateTermination) {
-            return !isRelayed;
+            return isOwnReplyCause(qualifier);
         }
         if (isOutstanding && response.isRejection()) {
             acceptRejection(response, nowNs);
@@ -161,16 +166,26 @@ final class Poller {
         return !isRelayed;
     }
 
+    void recordRelayedRead(int address) {
+        if (settings.readsMissingPoints() && objectsByAddress.containsKey(address)) {
+            reader.addRelayedRead(address);
+        }
+    }
+
     /** Processes a rejected read, and returns true if the gateway originated it. */
     boolean acceptReadResponse(Asdu response, long nowNs) {
         int address = response.objects().getFirst().address();
         return response.isRejection()
+                && !reader.acceptRelayedResponse(address)
                 && (reader.acceptResponse(address, nowNs) || reader.acceptOverdueResponse(address));
     }
 
     /** Returns true if data with {@code cause} answers an interrogation that the gateway originated. */
     boolean isOwnReplyCause(int cause) {
-        return cause == qualifier && !isRelayed;
+        // Without a termination, the unlisted points of the previous reply may arrive after the next request.
+        boolean isPreviousReply =
+                phase == Phase.REQUESTED && !settings.expectsInterrogationTermination() && previousQualifier != 0;
+        return isPreviousReply ? cause == previousQualifier && !isPreviousRelayed : cause == qualifier && !isRelayed;
     }
 
     /** Applies monitoring data, and returns true if it answers a request that the gateway originated. */
@@ -186,10 +201,11 @@ final class Poller {
             if (object == null) {
                 continue;
             }
+            unterminatedReply.acceptObject(cause, received.address(), phase == Phase.CONFIRMED);
             int value = object.decodeValue(asdu.type(), received);
-            boolean isReadReply = cause == Cause.REQUESTED && reader.acceptResponse(received.address(), nowNs);
-            isOwnResponse |=
-                    isReadReply || (cause == Cause.REQUESTED && reader.acceptOverdueResponse(received.address()));
+            boolean isOwnRead = cause == Cause.REQUESTED && !reader.acceptRelayedResponse(received.address());
+            boolean isReadReply = isOwnRead && reader.acceptResponse(received.address(), nowNs);
+            isOwnResponse |= isReadReply || (isOwnRead && reader.acceptOverdueResponse(received.address()));
             if (isReadReply || (cause == qualifier && phase == Phase.CONFIRMED)) {
                 applyReply(object, value, nowNs);
             } else if (isEvent ? object.applyEvent(value) : object.applyUndatedValue(value)) {
@@ -228,6 +244,8 @@ final class Poller {
     }
 
     private void sendRequest(long nowNs) {
+        previousQualifier = qualifier;
+        isPreviousRelayed = isRelayed;
         isRelayed = waitingRelayedRequest != null;
         Asdu request = requireNonNullElse(
                 waitingRelayedRequest, Asdu.createInterrogation(commonAddress, settings.getInterrogationQualifier()));
@@ -236,6 +254,9 @@ final class Poller {
         isDiscarded = false;
         isPublished = false;
         objectsByAddress.values().forEach(MonitoredObject::startPoll);
+        if (!settings.expectsInterrogationTermination()) {
+            unterminatedReply.startReply(qualifier, objectsByAddress.keySet());
+        }
         schedule.recordRequest(nowNs);
         sender.sendAsdu(request);
     }
