@@ -116,6 +116,7 @@ class MovementTest {
 
         interlock.reportStatus(STATION, decision.permitId(), CommandStatus.NOT_EXECUTED);
         assertThat(getAlarm(AlarmCode.COMMAND_FAILED).points()).containsExactly("spare");
+        assertThat(listAlarmCodes()).containsExactly(AlarmCode.COMMAND_FAILED);
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
+import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.ReportedChange;
 import io.interlock.core.state.table.TrackedPermit;
@@ -61,6 +62,9 @@ final class MovementTracker {
 
     private void trackPermit(Permit permit) {
         addresses.trackPermit(permit);
+        if (!permit.state().isOutstanding()) {
+            withdrawDoubtAlarm(permit);
+        }
         if (permit.state() == PermitState.COMPLETED) {
             completedPermits.put(permit.device(), permit);
         } else if (permit.state() == PermitState.FAILED) {
@@ -68,6 +72,17 @@ final class MovementTracker {
         } else if (permit.state() == PermitState.IN_DOUBT
                 && permit.attestations().isEmpty()) {
             raiseCommandAlarm(AlarmCode.COMMAND_IN_DOUBT, permit, "is in doubt");
+        }
+    }
+
+    private void withdrawDoubtAlarm(Permit ended) {
+        if (supervision.getAlarms().findAlarm(AlarmCode.COMMAND_IN_DOUBT, ended.station()) != null
+                && tables.permits().getPermitsInField().stream()
+                        .map(TrackedPermit::getPermit)
+                        .noneMatch(other -> other.state() == PermitState.IN_DOUBT
+                                && other.device().equals(ended.device()))) {
+            transaction.changeAlarm(AlarmChange.createWithdrawal(
+                    AlarmCode.COMMAND_IN_DOUBT, ended.station(), List.of(ended.device()), List.of()));
         }
     }
 
