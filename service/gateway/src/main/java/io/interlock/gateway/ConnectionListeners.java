@@ -10,6 +10,7 @@ import io.interlock.gateway.iec104.Outstation;
 import io.interlock.gateway.metrics.ProxyMetrics;
 import io.interlock.gateway.proxy.ProxyClient;
 import io.interlock.gateway.proxy.ScadaProxy;
+import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.gateway.uplink.Uplink;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
@@ -24,11 +25,15 @@ final class ConnectionListeners implements ConnectionListener.Factory, Cancellab
     private final List<Cancellable> serverSockets = new ArrayList<>();
     private ScadaProxy.@Nullable Environment proxyEnvironment;
 
-    ConnectionListeners(Iec104Configuration configuration, Gateway.Environment environment, Uplink uplink) {
+    ConnectionListeners(
+            Iec104Configuration configuration,
+            Gateway.Environment environment,
+            Uplink uplink,
+            DiagnosisReporter diagnoses) {
         this.environment = environment;
         Iec104Configuration.Proxy settings = configuration.proxy();
         if (settings != null) {
-            ProxyClient client = new ProxyClient(uplink, settings.user());
+            ProxyClient client = new ProxyClient(uplink, diagnoses, settings.user());
             uplink.addListener(client);
             proxyEnvironment = new ScadaProxy.Environment(
                     settings, client, ProxyMetrics.register(environment.registry()), environment.random());

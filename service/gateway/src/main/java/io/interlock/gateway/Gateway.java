@@ -74,7 +74,7 @@ public final class Gateway implements AutoCloseable {
                 metrics,
                 tuning.getMaxStationUpdatesPerSecond(),
                 openSessions);
-        for (StationDriver driver : createDrivers(configuration, outstations, environment, uplink)) {
+        for (StationDriver driver : createDrivers(configuration, outstations, environment, uplink, diagnoses)) {
             components.add(driver.start(context));
         }
         uplinkLoop.execute(
@@ -98,13 +98,18 @@ public final class Gateway implements AutoCloseable {
     }
 
     private List<StationDriver> createDrivers(
-            GatewayConfiguration configuration, List<Outstation> outstations, Environment environment, Uplink uplink) {
+            GatewayConfiguration configuration,
+            List<Outstation> outstations,
+            Environment environment,
+            Uplink uplink,
+            DiagnosisReporter diagnoses) {
         GatewayConfiguration.Tuning tuning = configuration.getTuning();
         List<StationDriver> drivers = new ArrayList<>();
         drivers.add(new StationLinkDriver(
                 environment.network(), configuration.stationAddress(), tuning.getProbeIntervalNs()));
         if (configuration.iec104() != null) {
-            drivers.add(createIec104Driver(configuration.iec104(), outstations, tuning, environment, uplink));
+            drivers.add(
+                    createIec104Driver(configuration.iec104(), outstations, tuning, environment, uplink, diagnoses));
         }
         return drivers;
     }
@@ -114,8 +119,9 @@ public final class Gateway implements AutoCloseable {
             List<Outstation> outstations,
             GatewayConfiguration.Tuning tuning,
             Environment environment,
-            Uplink uplink) {
-        ConnectionListeners listeners = new ConnectionListeners(configuration, environment, uplink);
+            Uplink uplink,
+            DiagnosisReporter diagnoses) {
+        ConnectionListeners listeners = new ConnectionListeners(configuration, environment, uplink, diagnoses);
         components.add(listeners);
         return new Iec104Driver(
                 outstations,

@@ -2,6 +2,7 @@ package io.interlock.gateway.proxy;
 
 import io.interlock.core.api.Request;
 import io.interlock.core.telemetry.RelayedCommand;
+import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.gateway.uplink.LeaderChannel;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
@@ -17,19 +18,21 @@ public final class ProxyClient implements LeaderChannel.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProxyClient.class);
 
     private final LeaderChannel leader;
+    private final DiagnosisReporter diagnoses;
     private final String user;
     private final Map<String, OpenRequest> requestsById = new LinkedHashMap<>();
 
-    private record OpenRequest(GatewayToReplica.ProxyRequest message, Consumer<ProxyResult> listener) {}
+    private record OpenRequest(String station, GatewayToReplica.ProxyRequest message, Consumer<ProxyResult> listener) {}
 
-    public ProxyClient(LeaderChannel leader, String user) {
+    public ProxyClient(LeaderChannel leader, DiagnosisReporter diagnoses, String user) {
         this.leader = leader;
+        this.diagnoses = diagnoses;
         this.user = user;
     }
 
     /** Passes the decision, and then each state of its permit, to {@code listener} on another thread. Thread-safe. */
-    void submitCommand(Request.ProxyCommand command, Consumer<ProxyResult> listener) {
-        OpenRequest request = new OpenRequest(new GatewayToReplica.ProxyRequest(user, command), listener);
+    void submitCommand(String station, Request.ProxyCommand command, Consumer<ProxyResult> listener) {
+        OpenRequest request = new OpenRequest(station, new GatewayToReplica.ProxyRequest(user, command), listener);
         leader.getLoop().execute(() -> {
             requestsById.put(command.requestId(), request);
             leader.sendToLeader(request.message());
@@ -68,6 +71,12 @@ public final class ProxyClient implements LeaderChannel.Listener {
             }
             OpenRequest request = requestsById.get(result.requestId());
             if (request != null) {
+                diagnoses.reportProxyProblem(
+                        request.station(),
+                        result.rejection() == null
+                                ? null
+                                : "the SCADA's last command was rejected without a decision (iec104.proxy.user is '"
+                                        + user + "'): " + result.rejection());
                 request.listener().accept(result);
             }
         }

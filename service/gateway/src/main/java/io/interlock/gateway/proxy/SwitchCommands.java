@@ -33,6 +33,7 @@ final class SwitchCommands {
 
     /** A select until it is executed or deselected, or an execute until it is terminated. */
     private static final class Operation {
+        final String station;
         final RawAsdu asdu;
         final Request.ProxyCommand command;
 
@@ -51,7 +52,8 @@ final class SwitchCommands {
         /** Of a select: its permit has ended. It is retained so that its execute gets a refusal with the reason. */
         boolean hasEnded;
 
-        Operation(RawAsdu asdu, Request.ProxyCommand command) {
+        Operation(String station, RawAsdu asdu, Request.ProxyCommand command) {
+            this.station = station;
             this.asdu = asdu;
             this.command = command;
         }
@@ -104,6 +106,7 @@ final class SwitchCommands {
         // The ASDU's originator address and time tag let an auditor find the command in the SCADA's own log.
         String requestId = requestIdGenerator.get() + "-" + HexFormat.of().formatHex(asdu.getBytes());
         Operation operation = new Operation(
+                target.station().station(),
                 asdu,
                 new Request.ProxyCommand(
                         requestId,
@@ -147,7 +150,10 @@ final class SwitchCommands {
     private void submitOperation(Operation operation, RawAsdu asdu) {
         if (operation.unconfirmed.isEmpty()) {
             operation.timeout = loop.schedule(CONFIRMATION_TIMEOUT_NS, () -> endOperation(operation));
-            client.submitCommand(operation.command, result -> loop.execute(() -> acceptResult(operation, result)));
+            client.submitCommand(
+                    operation.station,
+                    operation.command,
+                    result -> loop.execute(() -> acceptResult(operation, result)));
         }
         operation.unconfirmed.add(asdu);
     }

@@ -7,6 +7,7 @@ import io.interlock.protocol.gateway.ObjectEvent;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
 
     private final LeaderChannel leader;
     private final Map<String, String> problemsByStation = new TreeMap<>();
+    private final Map<String, String> proxyProblemsByStation = new TreeMap<>();
     private final Map<String, GatewayToReplica.UnconfirmedEventReport> eventReportsByStation = new TreeMap<>();
     private final Map<String, Consumer<List<ObjectEvent>>> eventListenersByStation = new ConcurrentHashMap<>();
     private boolean isProblemReportScheduled;
@@ -32,13 +34,12 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     }
 
     public void reportProblem(String station, @Nullable String problem) {
-        leader.getLoop().execute(() -> {
-            problemsByStation.compute(station, (key, previous) -> problem);
-            if (!isProblemReportScheduled) {
-                isProblemReportScheduled = true;
-                leader.getLoop().schedule(PROBLEM_REPORT_DELAY_NS, this::sendProblems);
-            }
-        });
+        leader.getLoop().execute(() -> setProblem(problemsByStation, station, problem));
+    }
+
+    /** Sets why commands of the station's SCADA get no decision, which is shown after any problem of the link. */
+    public void reportProxyProblem(String station, @Nullable String problem) {
+        leader.getLoop().execute(() -> setProblem(proxyProblemsByStation, station, problem));
     }
 
     public void reportUnconfirmedEvents(String station, List<ObjectEvent> events) {
@@ -66,8 +67,19 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
         }
     }
 
+    private void setProblem(Map<String, String> problems, String station, @Nullable String problem) {
+        String previous = problem == null ? problems.remove(station) : problems.put(station, problem);
+        if (!Objects.equals(previous, problem) && !isProblemReportScheduled) {
+            isProblemReportScheduled = true;
+            leader.getLoop().schedule(PROBLEM_REPORT_DELAY_NS, this::sendProblems);
+        }
+    }
+
     private void sendProblems() {
         isProblemReportScheduled = false;
-        leader.sendToLeader(new GatewayToReplica.LinkProblemReport(problemsByStation));
+        Map<String, String> problems = new TreeMap<>(problemsByStation);
+        proxyProblemsByStation.forEach(
+                (station, problem) -> problems.merge(station, problem, (first, second) -> first + "; " + second));
+        leader.sendToLeader(new GatewayToReplica.LinkProblemReport(problems));
     }
 }

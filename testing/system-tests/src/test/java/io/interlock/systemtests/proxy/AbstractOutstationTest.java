@@ -49,6 +49,7 @@ abstract class AbstractOutstationTest {
 
     final CommittedLog log = new CommittedLog(world, group.getInitialSnapshot(), List.of());
     String allowedClient = "127.0.0.1";
+    String proxyUser = PROXY_USER;
 
     @TempDir
     Path directory;
@@ -62,7 +63,7 @@ abstract class AbstractOutstationTest {
                     {"pointList": "points.csv", "proxy": {"user": "%s", "allowedClients": ["%s"]},
                      "stations": [{"station": "A", "address": "%s", "requireVerified": false, %s}]}
                     """.formatted(
-                            PROXY_USER,
+                            proxyUser,
                             allowedClient,
                             RTU_ADDRESS,
                             settings.replace("GATEWAY", id).replace('\'', '"')));

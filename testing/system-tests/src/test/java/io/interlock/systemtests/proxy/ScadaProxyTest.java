@@ -164,6 +164,57 @@ class ScadaProxyTest extends AbstractOutstationTest {
     }
 
     @Test
+    void missingProxyAccountIsAProblemOfTheLink() throws IOException {
+        proxyUser = "missing";
+        startProxy("");
+
+        assertThat(sendRequest(SELECT_CLOSE)).containsExactly(REFUSED);
+        assertThat(getLink().problems().get(getLink().activeGateway())).contains("iec104.proxy.user is 'missing'");
+    }
+
+    @Test
+    void unterminatedReplyReachesTheMasterAfterTheNextPollHasStarted() throws IOException {
+        startProxy(", 'interrogationTermination': false");
+        String unlistedPoint = "0501140005006300000700";
+        outstation.requestInterceptor = request -> {
+            Stream.of(unlistedPoint, "6401 0700 0500 000000 14", "0383 1400 0500 010000 010201")
+                    .forEach(outstation.active::sendAsdu);
+            return true;
+        };
+        runForMs(1_250);
+
+        sendRequest(INTERROGATION);
+
+        assertThat(scada.received).hasSize(3).endsWith(unlistedPoint);
+    }
+
+    @Test
+    void lateReplyToTheMastersReadDoesNotAnswerAPoll() throws IOException {
+        startProxy(", 'readMissingPoints': true");
+        outstation.requestInterceptor = request -> {
+            LinkEnd connection = outstation.active;
+            if (request.startsWith("66")) {
+                scadaProcess.schedule(
+                        MILLISECONDS.toNanos(3_100), () -> connection.sendAsdu("0301 0500 0500 030000 01"));
+            } else {
+                Stream.of("6401 0700 0500 000000 14", "0382 1400 0500 010000 0102", "6401 0a00 0500 000000 14")
+                        .forEach(connection::sendAsdu);
+            }
+            return true;
+        };
+        runForMs(1_100);
+
+        scada.sendAsdu("6601 0500 0500 030000");
+        runForMs(1_000);
+
+        for (int index = 0; index < 50; index++) {
+            runForMs(100);
+            submitRequest("alice", new Request.Command("close" + index, "SPARE", Action.CLOSE, false, null, false));
+            assertThat(getLastDecision().permit()).isNull();
+        }
+    }
+
+    @Test
     void gatewayThatStartsWithoutAQuorumRelaysMonitoringData() throws IOException {
         startProxy(", 'directExecute': true");
         group.getReplicas().forEach(SimulatedReplica::cutPower);

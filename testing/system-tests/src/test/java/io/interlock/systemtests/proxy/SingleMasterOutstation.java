@@ -8,6 +8,7 @@ import io.interlock.transport.EventLoop;
 import io.interlock.transport.Network;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * An RTU at common address 5 with the double points 1 to 3, which the commands 0x11 to 0x13 operate. As in lib60870,
@@ -32,6 +33,9 @@ final class SingleMasterOutstation {
 
     int executeCount;
     boolean rejectsCommands;
+    /** Returns true if it has handled a request instead of this class. */
+    Predicate<String> requestInterceptor = request -> false;
+
     Session active;
     private final List<Session> sessions = new ArrayList<>();
     private final String[] states = {"01", "02", "01"};
@@ -77,7 +81,13 @@ final class SingleMasterOutstation {
         void handleAsdu(String hex) {
             if (!equals(active)) {
                 connection.close("the connection is not active");
-            } else if (hex.startsWith("64")) {
+            } else if (!requestInterceptor.test(hex)) {
+                answerRequest(hex);
+            }
+        }
+
+        private void answerRequest(String hex) {
+            if (hex.startsWith("64")) {
                 sendMirror(hex, "07");
                 sendAsdu("0383 1400 0500 010000" + String.join("", states));
                 sendAsdu("0501 1400 0500 630000 0700");
