@@ -43,7 +43,8 @@ public enum Fault {
     RESTART_STATIONS(context -> new FieldFaults(context).restartStations()),
     DROP_STATION_LINKS(context -> new FieldFaults(context).dropLinks()),
     COMBINED(Fault::injectCombination),
-    OVERLOAD(context -> new FieldFaults(context).overloadCluster());
+    OVERLOAD(context -> new FieldFaults(context).overloadCluster()),
+    DELAY_SCADA_EXECUTES(context -> new NetworkFaults(context).delayScadaExecutes());
 
     /** The faults that need only the simulator's control API. */
     public static final List<Fault> STATION_FAULTS =

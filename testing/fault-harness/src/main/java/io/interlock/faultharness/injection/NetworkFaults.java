@@ -9,6 +9,7 @@ import java.util.List;
 /** Partitions and delays between replicas and gateways. Clients reach every replica throughout. */
 record NetworkFaults(FaultContext context) {
     private static final long TELEMETRY_DELAY_MS = 3_000;
+    private static final long DELAY_STEP_MS = 50;
     private static final long LONG_FAULT_MS = 6_500;
 
     String isolateProcesses(Scope scope) {
@@ -50,6 +51,19 @@ record NetworkFaults(FaultContext context) {
         context.shared()
                 .recorder()
                 .addObservation(new Observation.TelemetryDelay(null, startNs, System.nanoTime(), TELEMETRY_DELAY_MS));
+        getNetwork().healLinks(false);
+        return "by " + TELEMETRY_DELAY_MS + " ms";
+    }
+
+    /** Makes the SCADA's executes reach the leader after their deadline. A sudden delay would cancel the selections. */
+    String delayScadaExecutes() {
+        context.workload().runBetweenSelectAndExecute(() -> {
+            for (long delayMs = DELAY_STEP_MS; delayMs <= TELEMETRY_DELAY_MS; delayMs += DELAY_STEP_MS) {
+                getNetwork().setDelay(ProxiedCluster.GATEWAYS, context.listMembers(), delayMs);
+                Timing.sleepMs(2 * DELAY_STEP_MS);
+            }
+        });
+        Timing.sleepMs(TELEMETRY_DELAY_MS / 2);
         getNetwork().healLinks(false);
         return "by " + TELEMETRY_DELAY_MS + " ms";
     }

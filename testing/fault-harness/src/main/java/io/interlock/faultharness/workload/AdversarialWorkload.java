@@ -19,6 +19,7 @@ public final class AdversarialWorkload implements AutoCloseable {
     private static final int PERMIT_RACES_PER_BURST = 5;
 
     private final WorkloadContext context;
+    private @Nullable ScadaScenario scadaScenario;
     private final PermitScenarios permits;
     private final CircuitScenarios circuits;
     private final ExecutorService scenarios = Executors.newVirtualThreadPerTaskExecutor();
@@ -84,7 +85,18 @@ public final class AdversarialWorkload implements AutoCloseable {
 
     /** Adds operators who switch through the SCADA proxies, if the cluster has any. */
     public void startScadaCommands(ScadaClient scada) {
-        repeatScenario(100, 100, new ScadaScenario(context, scada)::operateRandomDevice);
+        ScadaScenario scenario = new ScadaScenario(context, scada);
+        scadaScenario = scenario;
+        repeatScenario(100, 100, scenario::operateRandomDevice);
+    }
+
+    /** Runs {@code action} between the selects and the executes of some openings by the SCADA, if there is one. */
+    public void runBetweenSelectAndExecute(Runnable action) {
+        if (scadaScenario == null) {
+            action.run();
+        } else {
+            scadaScenario.runBetweenSelectAndExecute(action);
+        }
     }
 
     /** Adds openings that conflict with a permit at a silent station. At most one station is silent for them. */

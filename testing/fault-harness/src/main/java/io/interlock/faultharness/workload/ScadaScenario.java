@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /** An operator at a SCADA, who repeats a command without knowing whether it ran. */
 final class ScadaScenario {
     private static final int MAX_ATTEMPTS = 3;
+    private static final int MAX_SELECTS = 50;
 
     private final WorkloadContext context;
     private final ScadaClient scada;
@@ -35,6 +36,18 @@ final class ScadaScenario {
         operateDevice(device.id(), !device.isNormallyClosed());
         Timing.sleepMs(context.random().nextInt(3_000));
         operateDevice(device.id(), device.isNormallyClosed());
+    }
+
+    /** Selects the opening of closed load-breaking devices, runs {@code action}, and then executes the selections. */
+    void runBetweenSelectAndExecute(Runnable action) {
+        List<String> selected = context.targets().loadBreakingSwitches.stream()
+                .filter(device -> device.isNormallyClosed() && scada.hasDevice(device.id()))
+                .map(Grid.Point::id)
+                .limit(MAX_SELECTS)
+                .filter(device -> scada.sendCommand("SELECT", device, false).hasPositiveConfirmation())
+                .toList();
+        action.run();
+        WorkloadContext.runConcurrently(selected, device -> scada.sendCommand("EXECUTE", device, false));
     }
 
     private void operateDevice(String device, boolean isClose) {

@@ -128,6 +128,24 @@ class RecordCheckerTest {
         assertViolation(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"POSITIVE, 8.9,", "POSITIVE, 9.1, LOGGED_TIMELY_EXECUTION", "NEGATIVE, 6, LOGGED_TIMELY_EXECUTION"})
+    void findsLateOrRejectedScadaExecution(String confirmation, double time, Promise expected) throws IOException {
+        run.dispatchScadaClose(5, "A.Q0", "p1", confirmation);
+        run.startClosing(time, "iec104-1", "A.Q0");
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5.1, true", "20.1, false"})
+    void findsScadaRetryUnlessTheOnlyMovementIsItsOwn(double movementTime, boolean isViolated) throws IOException {
+        run.dispatchScadaClose(5, "A.Q0", "p1", "POSITIVE");
+        run.dispatchScadaClose(20, "A.Q0", "p2", "POSITIVE");
+        run.startClosing(movementTime, "iec104-1", "A.Q0");
+        run.finishClosing(movementTime + 0.1, "iec104-1", "A.Q0");
+        assertViolation(isViolated ? Promise.SCADA_COMMANDS : null);
+    }
+
     @Test
     void findsMovementThatIsUnsafeOnTheTrueState() throws IOException {
         run.decideClose(5, "DISPATCHED", "A.Q8", "p1");

@@ -10,6 +10,7 @@ import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.RecordDirectory;
 import io.interlock.faultharness.recording.Recorder;
+import io.interlock.faultharness.recording.ScadaCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,6 +151,14 @@ final class ScriptedRecord {
 
     void decideClose(double time, String outcome, String device, String permitId) {
         logAndAnswer(time, createDecision(outcome, device, permitId));
+    }
+
+    /** Adds the SCADA's execute of a close and its dispatch. The confirmation follows after 1 s. */
+    void dispatchScadaClose(double time, String device, String permitId, String confirmation) {
+        logDecision(createDecision("DISPATCHED", device, permitId)
+                .put("user", ScadaCommand.USER)
+                .put("requestId", permitId));
+        addObservation(new ScadaCommand(permitId, "EXECUTE", toNanos(time), toNanos(time + 1), confirmation));
     }
 
     void logAndAnswer(double time, ObjectNode decision) {
