@@ -24,7 +24,16 @@ An unanswered frame holds the queue for half of the next command's remaining tim
 
 The first version remembered the event in each gateway. Against lib60870 with one active connection and a frozen cache, killing
 the active gateway made the other believe the cache, because it never had the event. The leader now passes unconfirmed events on.
-They are not logged, so they are lost if a gateway dies before its next poll, or if both gateways and the leader restart together.
+A scripted outstation against real processes then showed three gaps:
+
+| Case | Result | Change |
+| --- | --- | --- |
+| The active gateway is killed 150 ms after the event, during a slow poll | The cache was believed, and an earthing dispatched. | An event is passed on at once, at most every 20 ms. |
+| Only one of two active connections gets the event | The other gateway believed the cache. | It adopts the event, unless the object has changed on its own connection. |
+| The alarm is cleared before the other gateway's 10 s have passed | It was raised again. | A withdrawal also discards an equal event that is contradicted for 8 s. |
+
+Events are still not logged. One is lost if its only receiver dies before it reaches a leader, or if both gateways and the leader
+restart together.
 
 ## Which gateway to follow
 
@@ -53,7 +62,12 @@ two polls, and with TLS they do not fit.
 ## Reads
 
 Replies to reads have no request id either. Distrusting only the first reply after a timeout failed for a station that answers
-9.6 s late: the reply to the repeated read counted for a new one. Such a reply now ends the connection.
+9.6 s late: the reply to the repeated read counted for a new one. Such a reply now ends the connection. The reply to a
+SCADA's read could count for the gateway's too, so responses are attributed to the SCADA first.
+
+Without ACTTERM, ending a poll after 500 ms of silence had the same flaw: data that followed ACTCON by 3.1 s counted for a later
+poll, with an age of 0.12 s. Waiting for every point instead would let one missing point make the station stale. An omitted point
+is therefore remembered, and its arrival ends the connection unless it precedes the next ACTCON.
 
 ## Storm
 

@@ -209,8 +209,7 @@ class ScadaProxyTest extends AbstractOutstationTest {
 
         for (int index = 0; index < 50; index++) {
             runForMs(100);
-            submitRequest("alice", new Request.Command("close" + index, "SPARE", Action.CLOSE, false, null, false));
-            assertThat(getLastDecision().permit()).isNull();
+            assertThat(getState().getPointStatus("EARTH").reading().isUnknown()).isTrue();
         }
     }
 
@@ -416,7 +415,7 @@ class ScadaProxyTest extends AbstractOutstationTest {
     }
 
     private LinkEnd connectMaster(String gateway) {
-        return connectMaster(gateway, new Identity(Identity.Role.SCADA, PROXY_USER));
+        return connectMaster(gateway, new Identity(Identity.Role.SCADA, proxyUser));
     }
 
     private LinkEnd connectMaster(String gateway, Identity identity) {
