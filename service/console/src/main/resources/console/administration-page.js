@@ -1,102 +1,79 @@
-// Proposals that await a second administrator, sensors out of service, rule modes, and users with their areas.
+// Proposed and ended changes, rule modes, sensors out of service, users and tokens.
 
-import { encodePath, getResource, submitRequest } from "./api.js";
+import { encodePath, getResource, getUser, submitRequest } from "./api.js";
+import { createActions, findAdministratorObstacle } from "./authority.js";
+import { proposeChange } from "./change-dialog.js";
 import { describeAction } from "./change-texts.js";
 import { createCountdown } from "./countdown.js";
-import { createConfirmedButton, JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
-import { createBadge, createButton, createElement, formatConstant, showNotification } from "./dom.js";
-import { createLiveTable, createTablePage } from "./live-table.js";
-import { getStationName } from "./station-names.js";
+import { createConfirmedButton } from "./dialog.js";
+import { createBadge, createButton, createTabs, formatTime } from "./dom.js";
+import { createCursorTable, createLiveTable, createTablePage } from "./live-table.js";
+import { createRuleTable } from "./rule-table.js";
+import { approveToken, createTokenTable } from "./token-table.js";
+import { createUserTable } from "./user-table.js";
 
-/** Asks for `fields` and a justification, and proposes the action that `createAction` builds from their values. */
-export function proposeChange(title, fields, createAction) {
-  openDialog(title, [...fields, JUSTIFICATION_FIELD], "Propose", async (values) => {
-    await submitRequest("POST", "/v1/changes", { action: createAction(values), justification: values.justification });
-    showNotification("Proposed. A second administrator must approve the change.");
-  });
-}
-
-function editUser(account) {
-  const fields = [
-    { name: "allStations", label: "May operate in all stations", type: "checkbox", checked: account.allStations },
-    {
-      name: "stations",
-      label: "Otherwise, one station id on each line",
-      multiline: true,
-      value: account.stations.join("\n"),
-    },
-    { name: "disabled", label: "Disabled", type: "checkbox", checked: account.disabled },
-  ];
-  proposeChange(`Change ${account.name}`, fields, (values) => ({
-    type: "updateUser",
-    user: {
-      ...account,
-      allStations: "allStations" in values,
-      disabled: "disabled" in values,
-      stations: values.stations.split(/\r?\n/).filter(Boolean),
-    },
-  }));
-}
-
-function createChangeActions(change, user) {
+function createChangeActions(change) {
   const path = encodePath`/v1/changes/${change.id}`;
   const subject = describeAction(change.action);
-  return createElement(
-    "div",
-    { class: "actions" },
+  const isOwn = change.proposedBy === getUser().name;
+  const approveButton =
     change.action.type === "issueToken"
-      ? createElement("small", {}, "Approve with the CLI, which generates the second share.")
-      : change.proposedBy !== user.name &&
-          createConfirmedButton("Approve", subject, () => submitRequest("POST", `${path}/approve`)),
-    createConfirmedButton("Reject", subject, () => submitRequest("DELETE", path)),
+      ? createButton("Approve…", () => approveToken(change, subject))
+      : createConfirmedButton("Approve", subject, () => submitRequest("POST", `${path}/approve`));
+  return createActions(
+    findAdministratorObstacle(),
+    !isOwn && approveButton,
+    createConfirmedButton(isOwn ? "Withdraw" : "Reject", subject, () => submitRequest("DELETE", path)),
   );
 }
 
-async function loadRuleModes() {
-  const { modes, stations, devices } = await getResource("/v1/rules");
-  const scopes = [
-    ["the grid", modes],
-    ...Object.entries(stations).map(([station, settings]) => [`station ${getStationName(station)}`, settings]),
-    ...Object.entries(devices).map(([device, settings]) => [`device ${device}`, settings]),
-  ];
-  return scopes.flatMap(([scope, settings]) => Object.entries(settings).map(([rule, mode]) => ({ rule, mode, scope })));
-}
-
-const RULE_COLUMNS = {
-  Rule: (setting) => formatConstant(setting.rule),
-  Mode: (setting) => createBadge(setting.mode),
-  For: (setting) => setting.scope,
+const CHANGE_COLUMNS = {
+  Change: (change) => describeAction(change.action),
+  Justification: (change) => change.justification,
+  "Proposed by": (change) => change.proposedBy,
 };
 
-export function createAdministrationPage({ user }) {
-  const isAdministrator = user.roles.includes("ADMINISTRATOR");
-  const changeColumns = {
-    Change: (change) => describeAction(change.action),
-    "Proposed by": (change) => change.proposedBy,
-    Justification: (change) => change.justification,
+function createChangeTables() {
+  const proposalColumns = {
+    ...CHANGE_COLUMNS,
     "Expires in": (change) => createCountdown(change.expiresAtLogTimeMs),
-    "": (change) => isAdministrator && createChangeActions(change, user),
+    "": createChangeActions,
   };
-  const outageColumns = {
+  const historyColumns = {
+    Time: (change) => formatTime(change.wallTimeMs),
+    ...CHANGE_COLUMNS,
+    Result: (change) => [createBadge(change.state), change.decidedBy && ` by ${change.decidedBy}`],
+  };
+  const listChanges = (page) => page.changes.map(({ change, wallTimeMs }) => ({ ...change, wallTimeMs }));
+  return [
+    createLiveTable("Proposed changes", proposalColumns, () => getResource("/v1/changes")),
+    createCursorTable("Earlier changes", historyColumns, "/v1/change-history", listChanges),
+  ];
+}
+
+function createOutageTable() {
+  const resumeSensor = (sensor) =>
+    proposeChange(`Return ${sensor} to service`, [], () => ({ type: "resumeSensor", sensor }));
+  const columns = {
     Sensor: (outage) => outage.sensor,
     "Returns in": (outage) => createCountdown(outage.expiresAtLogTimeMs),
     "": ({ sensor }) =>
-      isAdministrator &&
-      createButton("Return to service…", () =>
-        proposeChange(`Return ${sensor} to service`, [], () => ({ type: "resumeSensor", sensor })),
+      createActions(
+        findAdministratorObstacle(),
+        createButton("Return to service…", () => resumeSensor(sensor)),
       ),
   };
-  const userColumns = {
-    User: (account) => [account.name, account.disabled && [" ", createBadge("DISABLED")]],
-    Roles: (account) => account.roles.map(formatConstant).join(", "),
-    "Area of responsibility": (account) =>
-      account.allStations ? "all stations" : account.stations.map(getStationName).join(", "),
-    "": (account) => isAdministrator && createButton("Change…", () => editUser(account)),
-  };
-  return createTablePage("change", [
-    createLiveTable("Proposed changes", changeColumns, () => getResource("/v1/changes")),
-    createLiveTable("Sensors out of service", outageColumns, () => getResource("/v1/sensor-outages")),
-    createLiveTable("Configured rule modes", RULE_COLUMNS, loadRuleModes),
-    createLiveTable("Users", userColumns, () => getResource("/v1/users")),
-  ]);
+  return createLiveTable("Sensors out of service", columns, () => getResource("/v1/sensor-outages"));
+}
+
+const TABLE_FACTORIES_BY_TAB = new Map([
+  ["Changes", createChangeTables],
+  ["Rules", () => [createRuleTable(), createOutageTable()]],
+  ["Users", () => [createUserTable()]],
+  ["Tokens", () => [createTokenTable()]],
+]);
+
+export function createAdministrationPage({ parameters }) {
+  const tabs = createTabs([...TABLE_FACTORIES_BY_TAB.keys()], parameters);
+  return createTablePage("change", TABLE_FACTORIES_BY_TAB.get(tabs.selectedName)(), tabs.element);
 }

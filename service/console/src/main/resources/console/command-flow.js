@@ -1,9 +1,18 @@
-// The life of one command: preview, decision, override, dispatch and result. It outlives page changes.
+// The life of one command: preview, decision, override, dispatch and result. The permit and the override are the
+// service's, so a new flow for the same command continues with them.
 
-import { encodePath, getResource, postQuery, submitRequest } from "./api.js";
+import { encodePath, getResource, getUser, postQuery, submitRequest } from "./api.js";
 
-const OUTSTANDING_STATES = ["ISSUED", "DISPATCHED", "IN_DOUBT"];
-const PREVIEW_INTERVAL_MS = 1000;
+const POLL_INTERVAL_MS = 1000;
+const REMEDY_TIMEOUT_MS = 30_000;
+
+export function isOutstanding(permit) {
+  return ["ISSUED", "DISPATCHED", "IN_DOUBT"].includes(permit?.state);
+}
+
+export function isOpenOverride(override) {
+  return ["REQUESTED", "APPROVED"].includes(override?.state);
+}
 
 export class CommandFlow {
   preview = null;
@@ -11,87 +20,123 @@ export class CommandFlow {
   decision = null;
   permit = null;
   override = null;
+  remedy = null;
   #isRefreshing = false;
-  #previewTimeMs = -Infinity;
+  #pollTimeMs = -Infinity;
+  /** Counts the user's requests, so that a poll that began before one cannot undo its result. */
+  #requestCount = 0;
 
-  /** `command` has `device`, `action` and `synchronize`. `onChange` is called after any field may have changed. */
+  /**
+   * `command` has `device`, `action` and `synchronize`, and optionally `station`, `orderId` and `isLoadBreaking`.
+   * `onChange` is called after any field may have changed.
+   */
   constructor(command, onChange) {
     this.command = command;
     this.onChange = onChange;
   }
 
-  async requestPermit() {
+  /** With `dispatch`, the permit is used in the same request. */
+  async requestPermit(dispatch = false) {
     const overrideId = this.override?.state === "APPROVED" ? this.override.id : null;
-    this.#setDecision(await submitRequest("POST", "/v1/commands", { ...this.command, overrideId }));
+    const request = { ...this.#getOperation(), orderId: this.command.orderId, overrideId, dispatch };
+    await this.#submitForDecision("/v1/commands", request);
   }
 
   async dispatchPermit() {
-    this.#setDecision(await submitRequest("POST", encodePath`/v1/permits/${this.permit.id}/dispatch`));
+    await this.#submitForDecision(encodePath`/v1/permits/${this.permit.id}/dispatch`);
   }
 
   async cancelPermit() {
-    this.permit = await submitRequest("DELETE", encodePath`/v1/permits/${this.permit.id}`);
+    this.applyReply({ permit: await submitRequest("DELETE", encodePath`/v1/permits/${this.permit.id}`) });
+  }
+
+  async loadRemedy() {
+    await this.#pollFields(async () => ({
+      remedy: await postQuery("/v1/remedies", this.#getOperation(), { timeoutMs: REMEDY_TIMEOUT_MS }),
+    }));
     this.onChange();
   }
 
-  async requestOverride(justification) {
-    this.override = await submitRequest("POST", "/v1/overrides", {
-      decisionId: this.decision.decisionId,
-      justification,
-    });
+  /** Sets `fields` to the result of a request of the user. */
+  applyReply(fields) {
+    this.#requestCount++;
+    Object.assign(this, fields);
     this.onChange();
   }
 
-  isOverridable() {
-    return (
-      this.decision?.outcome === "REFUSED" &&
-      this.decision.reasons.every((reason) => reason.mode === "OVERRIDABLE" && !reason.dependsOnUnknown)
-    );
-  }
-
-  /** Polls whatever can still change. A failed poll is repeated at the next heartbeat. */
+  /** Polls whatever can still change. A failed poll is repeated at a later heartbeat. */
   async refreshState() {
     if (this.#isRefreshing) {
       return;
     }
+    const isDue = performance.now() - this.#pollTimeMs >= POLL_INTERVAL_MS;
+    this.#pollTimeMs = isDue ? performance.now() : this.#pollTimeMs;
+    const loaders = [
+      isDue && !this.decision && this.#loadPreview,
+      isDue && !this.permit && this.#findOwnPermit,
+      isOutstanding(this.permit) && this.#loadPermit,
+      (isOpenOverride(this.override) || (isDue && !this.permit)) && this.#loadOverride,
+    ];
     this.#isRefreshing = true;
-    await Promise.allSettled([this.#refreshPreview(), this.#refreshPermit(), this.#refreshOverride()]);
+    await Promise.allSettled(loaders.filter(Boolean).map((loader) => this.#pollFields(loader)));
     this.#isRefreshing = false;
     this.onChange();
   }
 
-  async #refreshPreview() {
-    if (this.decision || performance.now() - this.#previewTimeMs < PREVIEW_INTERVAL_MS) {
-      return;
+  #getOperation() {
+    const { device, action, synchronize = false } = this.command;
+    return { device, action, synchronize };
+  }
+
+  #matchesCommand(resource) {
+    return Object.entries(this.#getOperation()).every(([field, value]) => resource[field] === value);
+  }
+
+  async #submitForDecision(path, request) {
+    const decision = await submitRequest("POST", path, request);
+    this.applyReply({ decision, permit: decision.permit, remedy: null });
+    if (decision.outcome === "REFUSED") {
+      // After a failure, the view offers to load it again.
+      this.loadRemedy().catch(() => {});
     }
-    this.#previewTimeMs = performance.now();
+  }
+
+  async #pollFields(loader) {
+    const requestCount = this.#requestCount;
+    const fields = await loader.call(this);
+    if (requestCount === this.#requestCount) {
+      Object.assign(this, fields);
+    }
+  }
+
+  async #loadPreview() {
     try {
-      this.preview = await postQuery("/v1/what-if", this.command);
+      const preview = await postQuery("/v1/what-if", this.#getOperation());
+      const listCodes = (verdict) => verdict?.reasons.map((reason) => reason.code).join();
+      return { preview, remedy: listCodes(preview) === listCodes(this.preview) ? this.remedy : null };
     } catch (error) {
-      this.preview = null;
-      this.previewError = error.message;
+      return { preview: null, previewError: error.message };
     }
   }
 
-  async #refreshPermit() {
-    const polled = this.permit;
-    if (OUTSTANDING_STATES.includes(polled?.state)) {
-      const current = await getResource(encodePath`/v1/permits/${polled.id}`);
-      this.permit = this.permit === polled ? current : this.permit;
-    }
+  async #findOwnPermit() {
+    const permits = await getResource(encodePath`/v1/permits?device=${this.command.device}`);
+    const permit = permits.find((other) => other.holder === getUser().name && this.#matchesCommand(other));
+    return permit && { permit, decision: await getResource(encodePath`/v1/decisions/${permit.decisionId}`) };
   }
 
-  async #refreshOverride() {
-    const polled = this.override;
-    if (polled) {
-      const current = (await getResource("/v1/overrides")).find((override) => override.id === polled.id) ?? null;
-      this.override = this.override === polled ? current : this.override;
-    }
+  async #loadPermit() {
+    return { permit: await getResource(encodePath`/v1/permits/${this.permit.id}`) };
   }
 
-  #setDecision(decision) {
-    this.decision = decision;
-    this.permit = decision.permit;
-    this.onChange();
+  async #loadOverride() {
+    const overrides = (await getResource(encodePath`/v1/overrides?device=${this.command.device}`)).filter(
+      (other) => [other.requestedBy, other.refusedUser].includes(getUser().name) && this.#matchesCommand(other),
+    );
+    const override = overrides.findLast((other) => other.state === "APPROVED") ?? overrides.at(-1);
+    if (!override && isOpenOverride(this.override)) {
+      return { override: await getResource(encodePath`/v1/overrides/${this.override.id}`) };
+    }
+    return override && { override };
   }
 }

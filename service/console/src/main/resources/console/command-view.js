@@ -1,32 +1,68 @@
 // Shows the current stage of a CommandFlow, with the buttons that advance it.
+//
+// The buttons that request a permit come first, so that they do not move when the verdict changes. A permit has no
+// button at that position, so that a repeated click neither dispatches nor cancels it.
 
+import { createActions, findOperatorObstacle, findStationObstacle } from "./authority.js";
+import { isOpenOverride, isOutstanding } from "./command-flow.js";
 import { createCountdown } from "./countdown.js";
-import { JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
-import { createBadge, createButton, createElement } from "./dom.js";
-import { createReasons } from "./reasons.js";
+import { createBadge, createButton, createElement, formatTime } from "./dom.js";
+import { createCancelOverrideButton, createOverrideButton, describeOverrideState } from "./override-actions.js";
+import { createBasis, createLoadList, createReasons } from "./reasons.js";
+import { createRemedy } from "./remedy-view.js";
 
-const MAX_LISTED_LOADS = 12;
+function createRequestActions(flow, obstacle) {
+  const { command, decision, override } = flow;
+  const label = decision ? "Request again" : "Request permit";
+  return createActions(
+    obstacle,
+    createButton(
+      override?.state === "APPROVED" ? "Request with override" : label,
+      () => flow.requestPermit(),
+      "primary",
+    ),
+    command.isLoadBreaking &&
+      command.action === "OPEN" &&
+      createButton("Open now", () => flow.requestPermit(true), "danger"),
+  );
+}
 
-function createPreview({ preview, previewError }) {
-  if (!preview) {
-    return createElement("p", { class: "muted" }, previewError ?? "Checking…");
-  }
-  const { colorChanges, loadsLost } = preview;
+function createOverrideStage(flow, obstacle) {
+  const { decision, override } = flow;
+  const setOverride = (reply) => flow.applyReply({ override: reply });
+  const button = isOpenOverride(override)
+    ? createCancelOverrideButton(override, setOverride)
+    : decision && createOverrideButton(decision, setOverride);
   return [
-    createElement("p", { class: "preview" }, "Would be ", createBadge(preview.outcome)),
-    createReasons(preview),
-    createElement("p", { class: "muted" }, `Sections that would change color: ${colorChanges.length || "none"}`),
-    loadsLost.length > 0 &&
-      createElement(
-        "p",
-        { class: "note" },
-        `Loads lost (${loadsLost.length}): ${loadsLost.slice(0, MAX_LISTED_LOADS).join(", ")}`,
-      ),
+    override &&
+      override.state !== "CONSUMED" &&
+      createElement("p", { class: "override" }, "Override ", describeOverrideState(override)),
+    button && createActions(obstacle, button),
   ];
 }
 
-function createPermitStage(flow) {
-  const { permit } = flow;
+function createPreview(flow) {
+  const { preview, previewError } = flow;
+  if (!preview) {
+    return createElement("p", { class: "muted" }, previewError ?? "Checking…");
+  }
+  const { colorChanges, loadsLost, reasons } = preview;
+  const isListedInReason = reasons.some(
+    (reason) => reason.code === "LOAD_INTERRUPTION" && reason.loads.length === loadsLost.length,
+  );
+  return [
+    createElement("p", { class: "preview" }, "Would be ", createBadge(preview.outcome)),
+    createReasons(preview),
+    loadsLost.length > 0 &&
+      !isListedInReason &&
+      createElement("div", { class: "note" }, createLoadList("Loads lost", loadsLost)),
+    preview.outcome === "REFUSED" && createRemedy(flow),
+    createElement("p", { class: "muted" }, `Sections that would change color: ${colorChanges.length || "none"}`),
+  ];
+}
+
+function createPermitStage(flow, obstacle) {
+  const { decision, permit } = flow;
   const isIssued = permit.state === "ISSUED";
   return [
     createElement(
@@ -36,69 +72,47 @@ function createPermitStage(flow) {
       createBadge(permit.state),
       isIssued && [" expires in ", createCountdown(permit.expiresAtLogTimeMs)],
     ),
-    createElement("p", { class: "muted" }, permit.detail),
-    createReasons(flow.decision),
+    permit.detail !== "" && createElement("p", {}, permit.detail),
+    createReasons(decision),
     isIssued &&
-      createElement(
-        "div",
-        { class: "actions" },
-        // "Dispatch" is on the opposite side from "Request permit", so that a double click does not dispatch.
+      createActions(
+        obstacle,
         createButton("Cancel permit", () => flow.cancelPermit()),
         createButton("Dispatch", () => flow.dispatchPermit(), "danger"),
       ),
+    isOutstanding(permit) && createBasis(decision),
   ];
 }
 
-function createRefusalStage(flow) {
-  const { decision, override } = flow;
-  const requestOverride = () =>
-    openDialog(
-      `Override the refusal to ${decision.action} ${decision.device}`,
-      [JUSTIFICATION_FIELD],
-      "Request override",
-      (values) => flow.requestOverride(values.justification),
-    );
+function createRefusalStage(flow, obstacle) {
+  const { decision } = flow;
   return [
     createElement(
       "p",
       { class: "decision" },
       createBadge(decision.outcome),
-      createElement("small", {}, ` at version ${decision.networkVersion}`),
+      createElement("small", {}, ` ${formatTime(decision.wallTimeMs)}`),
     ),
-    override &&
-      createElement(
-        "p",
-        { class: "override" },
-        "Override ",
-        createBadge(override.state),
-        override.approvedBy ? ` by ${override.approvedBy}` : " A second user must approve it.",
-      ),
-    createElement(
-      "div",
-      { class: "actions" },
-      override?.state === "APPROVED"
-        ? createButton("Request with override", () => flow.requestPermit(), "primary")
-        : createButton("Request again", () => flow.requestPermit()),
-      flow.isOverridable() && override?.state !== "REQUESTED" && createButton("Override…", requestOverride),
-    ),
+    createOverrideStage(flow, obstacle),
     createReasons(decision),
+    createRemedy(flow),
   ];
 }
 
-export function createCommandView(flow) {
-  if (flow.permit) {
-    return createPermitStage(flow);
-  }
-  if (flow.decision) {
-    return createRefusalStage(flow);
-  }
-  // The button comes first, so that it does not move when the preview changes.
+/** `stationObstacle` says why the station accepts no command, if so. */
+export function createCommandView(flow, stationObstacle = null) {
+  const { command, decision, permit } = flow;
+  const obstacle = command.station ? findStationObstacle(command.station) : findOperatorObstacle();
   return [
-    createElement(
-      "div",
-      { class: "actions" },
-      createButton("Request permit", () => flow.requestPermit(), "primary"),
-    ),
-    createPreview(flow),
+    !isOutstanding(permit) && permit?.state !== "COMPLETED" && createRequestActions(flow, obstacle ?? stationObstacle),
+    decision?.replayed &&
+      createElement(
+        "p",
+        { class: "note" },
+        `This is the result of your request of ${formatTime(decision.wallTimeMs)}, whose first reply was lost.`,
+      ),
+    permit && createPermitStage(flow, obstacle),
+    !permit &&
+      (decision ? createRefusalStage(flow, obstacle) : [createOverrideStage(flow, obstacle), createPreview(flow)]),
   ];
 }

@@ -1,7 +1,7 @@
 // Renders a station's geometry once, and then only changes attributes as its state changes.
 
 import { createSvgElement } from "./dom.js";
-import { getElementType, isPoint, isTagOn } from "./equipment.js";
+import { getElementType, isPoint, listTagsOn } from "./equipment.js";
 import { findPathWires } from "./path-wires.js";
 import { createSymbol } from "./symbols.js";
 import { attachViewport } from "./viewport.js";
@@ -18,7 +18,27 @@ function setColor(element, color) {
   element.dataset.certainty = color?.certainty ?? "";
 }
 
-/** Calls `onSelect` with the clicked equipment, which also has the `section` that it is attached to. */
+/**
+ * Adds to the equipment of `item` the `section` that it is attached to and all its `sections`, of which a transformer
+ * has several. A wire gets the `remoteStations` of its line.
+ */
+function completeEquipment(item, branches) {
+  const { equipment, section } = item;
+  const windings = branches.filter(
+    (branch) => equipment.windingNode && branch.equipment.windingNode && branch.equipment.id === equipment.id,
+  );
+  const remoteStations =
+    equipment.remoteStations ??
+    branches.filter((branch) => branch.section === section).flatMap((branch) => branch.equipment.remoteStations);
+  item.equipment = {
+    ...equipment,
+    section,
+    sections: [section, ...windings.map((winding) => winding.section)],
+    remoteStations,
+  };
+}
+
+/** Calls `onSelect` with the clicked equipment. */
 export function createDiagram(geometry, onSelect) {
   const halos = geometry.wires.map((wire) => createWire(wire, "halo"));
   const wireItems = geometry.wires.map((wire) => ({
@@ -28,10 +48,12 @@ export function createDiagram(geometry, onSelect) {
   }));
   const symbolItems = geometry.symbols.map((symbol) => ({ ...symbol, element: createSymbol(symbol) }));
   const items = [...wireItems, ...symbolItems.filter((item) => item.equipment.kind !== "JUNCTION")];
-  const selectItem = (item) => onSelect({ ...item.equipment, section: item.section });
+  const branches = geometry.symbols.filter(({ equipment }) => ["LINE", "TRANSFORMER"].includes(equipment.kind));
   for (const item of items) {
-    item.element.addEventListener("click", () => selectItem(item));
-    item.element.addEventListener("keydown", (event) => event.key === "Enter" && selectItem(item));
+    completeEquipment(item, branches);
+    item.element.dataset.id = item.equipment.id;
+    item.element.addEventListener("click", () => onSelect(item.equipment));
+    item.element.addEventListener("keydown", (event) => event.key === "Enter" && onSelect(item.equipment));
   }
   const liveLayer = createSvgElement(
     "g",
@@ -52,10 +74,7 @@ export function createDiagram(geometry, onSelect) {
       setColor(part, state.sections[part.dataset.section]);
     }
     for (const { equipment, element: part } of items) {
-      part.classList.toggle(
-        "tagged",
-        state.tags.some((tag) => isTagOn(tag, equipment)),
-      );
+      part.classList.toggle("tagged", listTagsOn(equipment, state).length > 0);
       if (isPoint(equipment)) {
         part.dataset.reading = state.readings[equipment.id];
         part.classList.toggle(
@@ -90,19 +109,23 @@ export function createDiagram(geometry, onSelect) {
     }
   }
 
-  function selectById(id) {
+  /** Zooms to the equipment with `id` and returns it. Among equal ids, that of the element `type` comes first, then a point. */
+  function revealEquipment(id, type) {
+    const matches = items.filter(({ equipment }) => equipment.id === id);
     const item =
-      items.findLast(({ equipment }) => equipment.id === id && isPoint(equipment)) ??
-      items.findLast(({ equipment }) => equipment.id === id);
+      matches.findLast(({ equipment }) => (type ? getElementType(equipment) === type : isPoint(equipment))) ??
+      matches.at(-1);
     if (!item) {
-      return;
+      return null;
     }
-    selectItem(item);
-    const switchyard = geometry.switchyards.findLast(({ x, y }) => x <= item.x && y <= item.y);
+    const switchyard = geometry.switchyards.findLast(
+      ({ x, y }) => x <= (item.x ?? item.x1) && y <= (item.y ?? item.y1),
+    );
     if (switchyard && element.getScreenCTM().a < MIN_READABLE_SCALE) {
       viewport.fitArea(switchyard);
     }
+    return item.equipment;
   }
 
-  return { element, showState, showSelection, selectById, ...viewport };
+  return { element, showState, showSelection, revealEquipment, ...viewport };
 }

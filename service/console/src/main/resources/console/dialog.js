@@ -31,6 +31,14 @@ function readValues(form, fields) {
   return values;
 }
 
+/** Replaces the API's name of a field by its label, where it starts `message` or is in camel case. */
+function replaceFieldNames(message, fields) {
+  return message.replace(/(^[a-z]\w*|\b[a-z]+[A-Z]\w*)( \(--[a-z-]+\))?/g, (text, name) => {
+    const label = fields.find((field) => field.name === name)?.label;
+    return label ? `"${label}"` : text;
+  });
+}
+
 /**
  * Shows a form, and calls `submit` with its values. It stays open, with the error, if `submit` fails. `fields` may
  * also contain DOM nodes.
@@ -55,7 +63,7 @@ export function openDialog(title, fields, submitLabel, submit) {
       await submit(readValues(form, fields));
       dialog.close();
     } catch (error) {
-      message.textContent = error.message;
+      message.textContent = replaceFieldNames(error.message, fields);
       submitButton.disabled = false;
     }
   });

@@ -138,15 +138,32 @@ export function createBadge(constant) {
   return createElement("span", { class: "badge", "data-value": constant }, formatConstant(constant));
 }
 
-export function formatStationUrl(station, selectedId) {
-  return `#station?${new URLSearchParams(selectedId ? { id: station, select: selectedId } : { id: station })}`;
+/** `type` distinguishes elements that have the same id. */
+export function formatStationUrl(station, selectedId, type) {
+  const parameters = Object.entries({ id: station, select: selectedId, type }).filter(([, value]) => value);
+  return `#station?${new URLSearchParams(parameters)}`;
 }
 
-export function createStationLink(label, station, selectedId) {
-  return createElement("a", { href: formatStationUrl(station, selectedId) }, label);
+export function createStationLink(label, station, selectedId, type) {
+  return createElement("a", { href: formatStationUrl(station, selectedId, type) }, label);
+}
+
+/** Returns buttons that create the current page again with the parameter `tab`, and the name that it selects now. */
+export function createTabs(names, parameters) {
+  const selectedName = names.find((name) => name === parameters.get("tab")) ?? names[0];
+  const selectTab = (name) => {
+    parameters.set("tab", name);
+    location.hash = formatPageUrl(parameters);
+  };
+  const buttons = names.map((name) => createButton(name, () => selectTab(name), name === selectedName ? "active" : ""));
+  return { selectedName, element: createElement("div", { class: "actions tabs" }, buttons) };
+}
+
+function formatPageUrl(parameters) {
+  return `${location.hash.split("?")[0] || "#"}?${new URLSearchParams(parameters)}`;
 }
 
 /** Writes `parameters` to the URL of the current page without creating it again, so that a reload restores them. */
 export function setPageParameters(parameters) {
-  history.replaceState(null, "", `${location.hash.split("?")[0] || "#"}?${new URLSearchParams(parameters)}`);
+  history.replaceState(null, "", formatPageUrl(parameters));
 }

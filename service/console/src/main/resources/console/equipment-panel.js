@@ -1,146 +1,111 @@
 // The side panel of the selected equipment. The selection outlives the page, so that a refusal stays highlighted while
 // the operator follows its path into other stations.
 
-import { proposeChange } from "./administration-page.js";
-import { postQuery, submitRequest } from "./api.js";
+import { addSignOutListener } from "./api.js";
 import { CommandFlow } from "./command-flow.js";
 import { createCommandView } from "./command-view.js";
-import { openDialog } from "./dialog.js";
-import {
-  createBadge,
-  createButton,
-  createElement,
-  createStationLink,
-  formatConstant,
-  setChildren,
-  updateChildren,
-} from "./dom.js";
-import { getTagField, isPoint, isSwitch, isTagOn } from "./equipment.js";
-import { openPlan } from "./schedule-page.js";
+import { createButton, createElement, setChildren, updateChildren } from "./dom.js";
+import { isLoadBreaking, isSwitch } from "./equipment.js";
+import { createHeading, createLiveState, createTools } from "./equipment-details.js";
 import { getStationName } from "./station-names.js";
-import { createTagActions } from "./tags-page.js";
+import { createUnknownReadings, SHADOW_MODE_TEXT } from "./station-status.js";
+import { createSwitchHistory, loadSwitchHistory } from "./switch-history.js";
 
-const PLANNED_KINDS = ["LINE", "TRANSFORMER", "BUSBAR"];
+const HISTORY_POLL_INTERVAL_MS = 2000;
 
-const element = createElement("aside");
-let currentUser = null;
+const element = createElement("aside", { tabindex: -1 });
 let selected = null;
 let flow = null;
+let switchHistory = null;
+let historyTimeMs = -Infinity;
 let stationState = null;
-let onHighlightChange = () => {};
+let onSelectionChange = () => {};
 
-/** Returns the panel for a new station page. `listener` gets what that page's diagram must highlight. */
-export function attachPanel(user, listener) {
-  currentUser = user;
-  onHighlightChange = listener;
+addSignOutListener(() => {
+  selected = null;
+  flow = null;
+});
+
+/** Returns the panel for a new station page. `listener` gets the selection, with what the diagram must highlight. */
+export function attachPanel(listener) {
+  onSelectionChange = listener;
   updatePanel(null);
   return element;
 }
 
+/** `state` is null while there is no current data. */
 export function updatePanel(state) {
   stationState = state;
   renderPanel();
 }
 
-export function refreshCommand() {
+export async function refreshCommand() {
   flow?.refreshState();
+  if (flow && performance.now() - historyTimeMs > HISTORY_POLL_INTERVAL_MS) {
+    historyTimeMs = performance.now();
+    switchHistory = await loadSwitchHistory(selected.id).catch(() => null);
+    renderPanel();
+  }
 }
 
-export function selectEquipment(equipment) {
+/** `operation` has `action` and `synchronize`. By default it is that of the switch's permit, or else reverses the switch. */
+export function selectEquipment(equipment, operation) {
   selected = { ...equipment, station: stationState.station };
-  const action = stationState.readings[equipment.id] === "OPEN" ? "CLOSE" : "OPEN";
-  startCommand(isSwitch(equipment) ? { device: equipment.id, action, synchronize: false } : null);
+  historyTimeMs = -Infinity;
+  startCommand(
+    operation ??
+      stationState.permits.find((permit) => permit.device === equipment.id) ?? {
+        action: stationState.readings[equipment.id] === "OPEN" ? "CLOSE" : "OPEN",
+      },
+  );
+  element.focus();
 }
 
-function startCommand(command) {
-  flow = command && new CommandFlow(command, renderPanel);
+function startCommand({ action, synchronize = false }) {
+  const { id: device, station } = selected;
+  const command = { device, station, action, synchronize, isLoadBreaking: isLoadBreaking(selected) };
+  flow = isSwitch(selected) ? new CommandFlow(command, renderPanel) : null;
   setChildren(element);
   renderPanel();
   refreshCommand();
 }
 
-function renderPanel() {
-  const isLocal = stationState !== null && selected?.station === stationState.station;
-  if (selected) {
-    updateChildren(
-      element,
-      stationState !== null &&
-        !isLocal &&
-        createElement(
-          "p",
-          { class: "note remote-selection" },
-          `The selection is at ${getStationName(selected.station)}, not at the station shown.`,
-        ),
-      createHeading(),
-      isLocal && createLiveState(),
-      flow && [createActionChoice(), createCommandView(flow)],
-      isLocal && createTools(),
-    );
-  } else {
-    updateChildren(
-      element,
-      createElement(
-        "p",
-        { class: "muted" },
-        "Select a switch to preview a command, or a line, transformer or busbar to tag it or plan an outage.",
-      ),
+function createSelectionView() {
+  if (!selected) {
+    return createElement(
+      "p",
+      { class: "muted" },
+      "Select a switch to preview a command, or a line, transformer or busbar to tag it or plan an outage.",
     );
   }
+  if (!stationState) {
+    return [createHeading(selected), createElement("p", { class: "muted" }, "No current data.")];
+  }
+  const isLocal = selected.station === stationState.station;
+  return [
+    !isLocal &&
+      createElement(
+        "p",
+        { class: "note remote-selection" },
+        `The selection is at ${getStationName(selected.station)}, not at the station shown.`,
+      ),
+    createHeading(selected),
+    isLocal && createLiveState(selected, stationState, flow?.permit),
+    flow && [createActionChoice(), createCommandView(flow, isLocal && stationState.shadow && SHADOW_MODE_TEXT)],
+    isLocal && createTools(selected),
+    flow && switchHistory?.device === selected.id && createSwitchHistory(switchHistory),
+  ];
+}
+
+function renderPanel() {
+  updateChildren(element, createSelectionView(), stationState && createUnknownReadings(stationState));
   const showsPreview = !flow?.decision || flow.permit?.state === "ISSUED";
-  onHighlightChange({
+  onSelectionChange({
     equipment: selected,
+    command: flow?.command,
     reasons: (flow?.decision ?? flow?.preview)?.reasons ?? [],
     colorChanges: (showsPreview && flow?.preview?.colorChanges) || [],
   });
-}
-
-function createHeading() {
-  const createLink = (station) => createStationLink(getStationName(station), station);
-  return [
-    createElement("h2", {}, selected.name),
-    createElement(
-      "p",
-      { class: "muted" },
-      `${formatConstant(selected.kind)} at `,
-      createLink(selected.station),
-      ` · ${selected.id}`,
-    ),
-    selected.kind === "LINE" &&
-      createElement("div", { class: "links" }, "Leads to:", selected.remoteStations.map(createLink)),
-  ];
-}
-
-function createLiveState() {
-  const color = stationState.sections[selected.section];
-  const reading = isPoint(selected) && stationState.readings[selected.id];
-  const otherPermits = stationState.permits.filter(
-    (permit) => permit.device === selected.id && permit.id !== flow?.permit?.id,
-  );
-  return [
-    reading
-      ? createElement("p", {}, "Reads ", createBadge(reading))
-      : color &&
-        createElement("p", {}, color.certainty === "POSSIBLE" ? "Possibly " : "Certainly ", createBadge(color.color)),
-    otherPermits.map((permit) =>
-      createElement(
-        "p",
-        { class: "note" },
-        createElement("a", { href: "#permits" }, `Permit of ${permit.holder} to ${formatConstant(permit.action)}`),
-        " ",
-        createBadge(permit.state),
-      ),
-    ),
-    stationState.tags
-      .filter((tag) => isTagOn(tag, selected))
-      .map((tag) =>
-        createElement(
-          "div",
-          { class: "reason", "data-key": tag.id },
-          createElement("p", {}, createBadge(tag.kind), ` ${tag.note} (${tag.owners.join(", ")})`),
-          createTagActions(tag, currentUser),
-        ),
-      ),
-  ];
 }
 
 function createActionChoice() {
@@ -154,49 +119,12 @@ function createActionChoice() {
     { class: "choice" },
     choices.filter(Boolean).map(([label, action, synchronize]) => {
       const isActive = flow.command.action === action && flow.command.synchronize === synchronize;
-      return createButton(
-        label,
-        () => startCommand({ device: selected.id, action, synchronize }),
-        isActive ? "active" : "",
-      );
+      return createButton(label, () => selectOperation({ action, synchronize }), isActive ? "active" : "");
     }),
   );
 }
 
-function createTools() {
-  const tagKinds = isSwitch(selected) ? ["DO_NOT_OPERATE"] : ["HOLD", "PORTABLE_EARTH"];
-  return createElement(
-    "div",
-    { class: "actions tools" },
-    PLANNED_KINDS.includes(selected.kind) && [
-      createButton("Plan isolation", () => requestPlan("ISOLATE_AND_EARTH")),
-      createButton("Plan restoration", () => requestPlan("RESTORE")),
-    ],
-    getTagField(selected) && tagKinds.map((kind) => createButton(`Add ${formatConstant(kind)}…`, () => addTag(kind))),
-    selected.kind === "SENSOR" && createButton("Take out of service…", suspendSensor),
-  );
-}
-
-async function requestPlan(goal) {
-  const title = `Plan: ${formatConstant(goal)} ${selected.name}`;
-  await openPlan(title, await postQuery("/v1/plans", { goal, equipment: selected.kind, id: selected.id }));
-}
-
-function addTag(kind) {
-  const target = { [getTagField(selected)]: selected.id };
-  openDialog(
-    `Add ${formatConstant(kind)} to ${selected.name}`,
-    [{ name: "note", label: "Note", required: true }],
-    "Add",
-    ({ note }) => submitRequest("POST", "/v1/tags", { kind, note, ...target }),
-  );
-}
-
-function suspendSensor() {
-  const sensor = selected.id;
-  proposeChange(
-    `Take ${selected.name} out of service`,
-    [{ name: "minutes", label: "Minutes", type: "number", min: 1, value: 60, required: true }],
-    ({ minutes }) => ({ type: "suspendSensor", sensor, durationSeconds: minutes * 60 }),
-  );
+function selectOperation(operation) {
+  startCommand(operation);
+  element.querySelector(".choice .active").focus();
 }

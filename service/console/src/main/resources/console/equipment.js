@@ -1,7 +1,7 @@
 // Predicates on the equipment of a diagram.
 
 const SWITCH_KINDS = ["BREAKER", "LOAD_BREAK_SWITCH", "DISCONNECTOR", "EARTHING_SWITCH"];
-const TAG_FIELDS = { SWITCH: "device", LINE: "line", BUSBAR: "node", NODE: "node" };
+const TAG_FIELDS = { SWITCH: "device", LINE: "line", TRANSFORMER: "transformer", BUSBAR: "node", NODE: "node" };
 
 /** Returns the type under which `equipment` appears in the path of a reason. */
 export function getElementType(equipment) {
@@ -10,6 +10,10 @@ export function getElementType(equipment) {
 
 export function isSwitch(equipment) {
   return getElementType(equipment) === "SWITCH";
+}
+
+export function isLoadBreaking(equipment) {
+  return ["BREAKER", "LOAD_BREAK_SWITCH"].includes(equipment.kind);
 }
 
 /** Returns whether the station reports a reading for `equipment`. */
@@ -22,6 +26,9 @@ export function getTagField(equipment) {
   return TAG_FIELDS[getElementType(equipment)];
 }
 
-export function isTagOn(tag, equipment) {
-  return tag[getTagField(equipment)] === equipment.id;
+/** A hold or portable earth is on all equipment of its section, whichever element it names. */
+export function listTagsOn(equipment, state) {
+  return state.tags.filter((tag) =>
+    isPoint(equipment) ? tag.device === equipment.id : equipment.sections.includes(state.tagSections[tag.id]),
+  );
 }

@@ -1,11 +1,11 @@
-// The replicas of the cluster and the links to the stations.
+// The replicas of the cluster and the links to the stations. It polls, because without a quorum there are no events.
 
-import { getBaseUrls, getResource, sendRequest } from "./api.js";
-import { createBadge, createStationLink } from "./dom.js";
+import { getResource } from "./api.js";
+import { createBadge, createElement, createStationLink, formatDuration, updateChildren } from "./dom.js";
 import { createLiveTable, createTablePage } from "./live-table.js";
+import { queryReplicas, STATUS_POLL_INTERVAL_MS } from "./replica-status.js";
 import { getStationName } from "./station-names.js";
-
-const STATUS_TIMEOUT_MS = 900;
+import { createLinkProblems } from "./station-status.js";
 
 const REPLICA_COLUMNS = {
   Replica: (status) => status.id,
@@ -19,29 +19,59 @@ const REPLICA_COLUMNS = {
 
 const LINK_COLUMNS = {
   Station: (link) => createStationLink(getStationName(link.station), link.station),
-  Status: (link) => createBadge(link.status),
-  Age: (link) => link.ageMs !== null && `${(link.ageMs / 1000).toFixed(1)} s`,
-  Gateways: (link) => link.gateways.join(", "),
+  Status: (link) => [createBadge(link.status), link.isShadow && [" ", createBadge("UNCHECKED"), " shadow mode"]],
+  Age: ({ status, ageMs }) =>
+    ageMs !== null && (status === "FRESH" ? `${(ageMs / 1000).toFixed(1)} s` : formatDuration(ageMs)),
+  Gateways: (link) => link.gateways.map((id) => (id === link.activeGateway ? `${id} (active)` : id)).join(", "),
+  Problems: createLinkProblems,
 };
 
-async function queryReplica(url) {
-  try {
-    const response = await sendRequest(`${url}/v1/status`, { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
-    return { url, role: "UNKNOWN", ...(await response.json()) };
-  } catch {
-    return { url, role: "UNREACHABLE" };
-  }
+async function loadShadowStations() {
+  const setups = await getResource("/v1/commissioning");
+  return new Set(setups.filter((setup) => setup.shadow).map((setup) => setup.station));
 }
 
-async function loadLinks() {
-  // Whole seconds keep healthy links in a stable order.
-  const getRank = (link) => (link.status === "FRESH" ? Math.floor(link.ageMs / 1000) : Number.MAX_SAFE_INTEGER);
-  return (await getResource("/v1/links")).sort((first, second) => getRank(second) - getRank(first));
+async function loadLinks(shadowStations) {
+  const links = await getResource("/v1/links");
+  const getRank = (link) => 4 * (link.status !== "FRESH") + 2 * (Object.keys(link.problems).length > 0) + link.isShadow;
+  return links
+    .map((link) => ({ ...link, isShadow: shadowStations.has(link.station) }))
+    .sort((first, second) => getRank(second) - getRank(first));
+}
+
+/** Only the leader knows every blocker. */
+function createUpgradeNote(statuses) {
+  const pending = statuses.filter((status) => status.formatLevel < status.supportedFormatLevel);
+  const status = pending.find(({ role }) => role === "LEADER") ?? pending[0];
+  return (
+    status &&
+    createElement(
+      "p",
+      { class: "note" },
+      `An upgrade is pending: the cluster writes format level ${status.formatLevel} of ${status.supportedFormatLevel}, so new features are unavailable.`,
+      status.upgradeBlockers.length > 0 && ` It waits for: ${status.upgradeBlockers.join(", ")}.`,
+    )
+  );
 }
 
 export function createHealthPage() {
-  return createTablePage("link", [
-    createLiveTable("Replicas", REPLICA_COLUMNS, () => Promise.all(getBaseUrls().map(queryReplica))),
-    createLiveTable("Station links, oldest first", LINK_COLUMNS, loadLinks),
-  ]);
+  const upgradeNote = createElement("div");
+  const replicaTable = createLiveTable("Replicas", REPLICA_COLUMNS, async () => {
+    const statuses = await queryReplicas();
+    updateChildren(upgradeNote, createUpgradeNote(statuses));
+    return statuses;
+  });
+  let shadowStations = null;
+  const linkTable = createLiveTable("Station links, problems first", LINK_COLUMNS, async () => {
+    shadowStations ??= await loadShadowStations();
+    return loadLinks(shadowStations);
+  });
+  linkTable.element.classList.add("if-current");
+  const timer = setInterval(replicaTable.reloadRows, STATUS_POLL_INTERVAL_MS);
+  replicaTable.reloadRows();
+  return {
+    ...createTablePage("heartbeat", [linkTable], [upgradeNote, replicaTable.element]),
+    worksWithoutQuorum: true,
+    onClose: () => clearInterval(timer),
+  };
 }

@@ -1,74 +1,110 @@
-// Searches the logged decisions.
+// Searches and exports the logged decisions, and searches the movements of switches. The filters are in the URL.
 
-import { getResource } from "./api.js";
-import { createBadge, createButton, createElement } from "./dom.js";
-import { COMMAND_COLUMNS, createLiveTable, createTablePage } from "./live-table.js";
+import { downloadFile } from "./api.js";
+import { findStationObstacle } from "./authority.js";
+import { createField } from "./dialog.js";
+import { createBadge, createButton, createElement, createTabs, formatTime, setPageParameters } from "./dom.js";
+import { COMMAND_COLUMNS, createCursorTable, createTablePage } from "./live-table.js";
+import { createOverrideButton } from "./override-actions.js";
+import { describeMovementCause, listDecisions } from "./switch-history.js";
 
-const FILTERS = [
-  ["user", "User", "text"],
-  ["station", "Station id", "text"],
-  ["device", "Device id", "text"],
-  ["from", "From", "datetime-local"],
-  ["to", "To", "datetime-local"],
+const EQUIPMENT_FILTERS = [
+  { name: "station", label: "Station" },
+  { name: "device", label: "Switch" },
 ];
 
-const COLUMNS = {
-  Time: (decision) => new Date(decision.wallTimeMs).toLocaleString(),
-  Version: (decision) => decision.networkVersion,
+const DECISION_FILTERS = [
+  { name: "user", label: "User" },
+  ...EQUIPMENT_FILTERS,
+  {
+    name: "outcome",
+    label: "Decision",
+    options: { "": "any", PERMITTED: "permitted", DISPATCHED: "dispatched", REFUSED: "refused" },
+  },
+  { name: "from", label: "From", type: "datetime-local", max: "9999-12-31T23:59" },
+  { name: "to", label: "To", type: "datetime-local", max: "9999-12-31T23:59" },
+];
+
+function createExplanation(decision) {
+  const { reasons, notes, basis, currentPermit } = decision;
+  return [
+    [...reasons.map((reason) => reason.message), currentPermit?.detail, ...notes]
+      .filter(Boolean)
+      .map((text) => createElement("p", {}, text)),
+    basis && createElement("p", { class: "muted" }, basis.summary),
+    !findStationObstacle(decision.station) && createOverrideButton(decision),
+  ];
+}
+
+const DECISION_COLUMNS = {
+  Time: (decision) =>
+    createElement("time", { title: `Decision ${decision.decisionId}` }, formatTime(decision.wallTimeMs)),
   User: (decision) => decision.user,
   ...COMMAND_COLUMNS,
-  Outcome: (decision) => createBadge(decision.outcome),
-  Reasons: (decision) =>
-    [...decision.reasons.map((reason) => reason.message), ...decision.notes].map((text) =>
-      createElement("p", {}, text),
-    ),
+  Decision: (decision) => createBadge(decision.outcome),
+  "Permit now": ({ currentPermit }) => currentPermit && createBadge(currentPermit.state),
+  Explanation: createExplanation,
 };
 
-export function createHistoryPage() {
-  const query = new URLSearchParams();
-  let nextCursor = null;
+const MOVEMENT_COLUMNS = {
+  Time: (movement) => formatTime(movement.wallTimeMs),
+  Station: COMMAND_COLUMNS.Station,
+  Movement: COMMAND_COLUMNS.Command,
+  Cause: describeMovementCause,
+};
 
-  function setParameter(name, value) {
-    query.delete("cursor");
-    if (value) {
-      query.set(name, value);
-    } else {
-      query.delete(name);
-    }
-    page.invalidateRows();
-  }
+export function createHistoryPage({ parameters }) {
+  const tabs = createTabs(["Decisions", "Movements"], parameters);
+  const showsDecisions = tabs.selectedName === "Decisions";
+  const filters = showsDecisions ? DECISION_FILTERS : EQUIPMENT_FILTERS;
+  const table = showsDecisions
+    ? createCursorTable("Decisions", DECISION_COLUMNS, "/v1/decisions", listDecisions)
+    : createCursorTable("Movements", MOVEMENT_COLUMNS, "/v1/movements", (page) => page.movements);
 
-  function createFilter([name, label, type]) {
-    const onchange = ({ target: { value } }) =>
-      setParameter(name, value && type !== "text" ? new Date(value).toISOString() : value);
-    return createElement(
-      "label",
-      {},
-      createElement("span", {}, label),
-      createElement("input", { type, name, onchange }),
+  function createQuery() {
+    const getValue = ({ name, type }) => (type ? new Date(parameters.get(name)).toJSON() : parameters.get(name));
+    return new URLSearchParams(
+      filters.filter(({ name }) => parameters.get(name)?.trim()).map((filter) => [filter.name, getValue(filter)]),
     );
   }
 
-  async function loadDecisions() {
-    const result = await getResource(`/v1/decisions?${query}`);
-    nextCursor = result.nextCursor;
-    olderButton.hidden = !nextCursor;
-    return result.decisions;
+  function applyFilter({ target }) {
+    parameters.set(target.name, target.value);
+    setPageParameters([...parameters].filter(([, value]) => value));
+    table.setQuery(createQuery());
   }
 
-  const olderButton = createButton("Older", () => setParameter("cursor", nextCursor));
-  const refusedOnly = createElement("input", {
-    type: "checkbox",
-    onchange: () => setParameter("outcome", refusedOnly.checked && "REFUSED"),
-  });
-  const toolbar = createElement(
-    "div",
-    { class: "filters" },
-    FILTERS.map(createFilter),
-    createElement("label", { class: "checkbox" }, createElement("span", {}, "Refused only"), refusedOnly),
-    createButton("Newest", () => setParameter("cursor", null)),
-    olderButton,
+  function createExportButton(label, format) {
+    return createButton(label, () =>
+      downloadFile(
+        `/v1/decision-export?${new URLSearchParams([...createQuery(), ["format", format]])}`,
+        `decisions.${format}`,
+      ),
+    );
+  }
+
+  table.setQuery(createQuery());
+  return createTablePage(
+    "heartbeat",
+    [table],
+    [
+      createElement(
+        "div",
+        { class: "table-title" },
+        tabs.element,
+        showsDecisions &&
+          createElement(
+            "div",
+            { class: "actions pager" },
+            createExportButton("Export CSV", "csv"),
+            createExportButton("Export JSON Lines", "jsonl"),
+          ),
+      ),
+      createElement(
+        "div",
+        { class: "filters", onchange: applyFilter },
+        filters.map((filter) => createField({ ...filter, value: parameters.get(filter.name) })),
+      ),
+    ],
   );
-  const page = createTablePage("decision", [createLiveTable("Decisions", COLUMNS, loadDecisions)], toolbar);
-  return page;
 }

@@ -1,5 +1,6 @@
 // Tables that reload their rows when an event says that they may have changed.
 
+import { getResource } from "./api.js";
 import { createButton, createElement, createStationLink, showError, updateChildren } from "./dom.js";
 import { getStationName } from "./station-names.js";
 
@@ -9,7 +10,10 @@ const POLL_INTERVAL_MS = 1000;
 /** The columns that name the command of a decision, permit or override. */
 export const COMMAND_COLUMNS = {
   Station: (row) => getStationName(row.station),
-  Command: (row) => [`${row.action} `, createStationLink(row.device, row.station, row.device)],
+  Command: (row) => [
+    row.synchronize ? "SYNCHRONIZE " : `${row.action} `,
+    createStationLink(row.device, row.station, row.device),
+  ],
 };
 
 /**
@@ -20,6 +24,8 @@ export const COMMAND_COLUMNS = {
 export function createLiveTable(title, columns, loadRows, options = {}) {
   const { isCurrentRow = () => false, pageRowCount = PAGE_ROW_COUNT } = options;
   let rows = [];
+  let startedLoadCount = 0;
+  let shownLoadNumber = 0;
   let pageIndex = 0;
   let currentRowIndex = -1;
   let showsAllRows = false;
@@ -79,13 +85,57 @@ export function createLiveTable(title, columns, loadRows, options = {}) {
       createElement("table", {}, head, body),
     ),
     async reloadRows() {
-      rows = await loadRows();
+      const loadNumber = ++startedLoadCount;
+      const loadedRows = await loadRows();
+      if (loadNumber < shownLoadNumber) {
+        return;
+      }
+      shownLoadNumber = loadNumber;
+      rows = loadedRows;
       const index = rows.findIndex(isCurrentRow);
       if (index >= 0 && index !== currentRowIndex) {
         pageIndex = Math.floor(index / pageRowCount);
       }
       currentRowIndex = index;
       renderRows();
+    },
+  };
+}
+
+/** Returns a table of the archive route `path`, whose pages have a `nextCursor`. `listRows` extracts the rows of one. */
+export function createCursorTable(title, columns, path, listRows) {
+  const actions = createElement("div", { class: "actions" });
+  let query = [];
+  let cursors = [];
+  let nextCursor = null;
+
+  function showPage(newCursors) {
+    cursors = newCursors;
+    return table.reloadRows();
+  }
+
+  async function loadRows() {
+    const requestedCursors = cursors;
+    const parameters = new URLSearchParams([...query, ...cursors.slice(-1).map((cursor) => ["cursor", cursor])]);
+    const page = await getResource(`${path}?${parameters}`).catch((error) => ({ error }));
+    if (requestedCursors === cursors) {
+      nextCursor = page.nextCursor;
+      updateChildren(
+        actions,
+        nextCursor && createButton("Older", () => showPage([...cursors, nextCursor])),
+        cursors.length > 0 && createButton("Newer", () => showPage(cursors.slice(0, -1))),
+        page.error && createElement("span", { class: "error-text", role: "alert" }, page.error.message),
+      );
+    }
+    return page.error ? [] : listRows(page);
+  }
+
+  const table = createLiveTable(title, columns, loadRows, { actions });
+  return {
+    ...table,
+    setQuery(newQuery) {
+      query = newQuery;
+      showPage([]);
     },
   };
 }

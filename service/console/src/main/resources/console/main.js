@@ -1,13 +1,30 @@
 // Sign-in, the page frame, and navigation.
 
-import { addSignOutListener, getToken, getUser, signIn } from "./api.js";
+import { addSignOutListener, getToken, getUser, reloadUser, signIn } from "./api.js";
 import { createElement, setChildren } from "./dom.js";
 import { createHeader } from "./header.js";
+import { createNoticeList } from "./notices.js";
 import { PAGES } from "./pages.js";
+import { diagnoseOutage, STATUS_POLL_INTERVAL_MS } from "./replica-status.js";
 import { loadStationNames } from "./station-names.js";
 import { subscribeToEvents, unsubscribeFromEvents } from "./stream.js";
 
+/** Without a quorum the names cannot be read, and the console must still open to show the cause. */
+const STATION_NAMES_TIMEOUT_MS = 2000;
+
+const outageCause = createElement("div");
 let page = null;
+let isDirectoryOutdated = false;
+
+/** Reads the station names and the user's authority, which an applied change can alter. */
+async function reloadDirectory() {
+  isDirectoryOutdated = false;
+  try {
+    await Promise.all([loadStationNames(), reloadUser()]);
+  } catch {
+    isDirectoryOutdated = true;
+  }
+}
 
 function showSignIn(message) {
   const input = createElement("input", {
@@ -36,7 +53,7 @@ function showSignIn(message) {
 async function startSession(token) {
   try {
     await signIn(token);
-    await loadStationNames();
+    await Promise.race([reloadDirectory(), new Promise((resolve) => setTimeout(resolve, STATION_NAMES_TIMEOUT_MS))]);
     showConsole(getUser());
   } catch (error) {
     showSignIn(error.message);
@@ -49,9 +66,37 @@ function showConsole(user) {
   const banner = createElement(
     "div",
     { class: "stale-banner", role: "alert" },
-    "No current data. Colors and positions are unknown. Trying the other replicas…",
+    "No current data. Colors and positions are unknown.",
+    outageCause,
   );
-  setChildren(document.body, header.element, banner, main);
+  const notices = createNoticeList(user);
+  setChildren(document.body, header.element, banner, main, notices.element);
+
+  function onEvent(type, data) {
+    if (type === "notice") {
+      notices.showEvent(data);
+      isDirectoryOutdated ||= data.resource.state === "APPLIED";
+      return;
+    }
+    page.onEvent(type, data);
+    if (type === "heartbeat") {
+      header.showHeartbeat(data);
+      if (isDirectoryOutdated) {
+        reloadDirectory();
+      }
+    }
+  }
+
+  function onFreshness(freshness) {
+    main.inert = freshness === "stale" && !page.worksWithoutQuorum;
+    if (document.body.dataset.freshness !== freshness) {
+      document.body.dataset.freshness = freshness;
+      if (freshness === "stale") {
+        header.showHeartbeat(null);
+        page.onStale?.();
+      }
+    }
+  }
 
   function showPage() {
     const [name, query] = location.hash.slice(1).split("?");
@@ -60,21 +105,7 @@ function showConsole(user) {
     page = PAGES.get(pageName).create({ user, parameters: new URLSearchParams(query) });
     header.selectPage(pageName);
     setChildren(main, page.element);
-    const onEvent = (type, data) => {
-      page.onEvent(type, data);
-      if (type === "heartbeat") {
-        header.showHeartbeat(data);
-      }
-    };
-    subscribeToEvents(page.query, onEvent, (freshness) => {
-      main.inert = freshness === "stale" && !page.worksWithoutQuorum;
-      if (document.body.dataset.freshness !== freshness) {
-        document.body.dataset.freshness = freshness;
-        if (freshness === "stale") {
-          header.showHeartbeat(null);
-        }
-      }
-    });
+    subscribeToEvents({ ...page.query, types: `${page.query.types},notice` }, onEvent, onFreshness);
   }
   window.onhashchange = showPage;
   showPage();
@@ -89,6 +120,10 @@ function suppressRepeatedClick(event) {
 }
 
 document.addEventListener("click", suppressRepeatedClick, { capture: true });
+
+setInterval(async () => {
+  outageCause.textContent = document.body.dataset.freshness === "stale" ? await diagnoseOutage() : "";
+}, STATUS_POLL_INTERVAL_MS);
 
 addSignOutListener((message) => {
   window.onhashchange = null;

@@ -1,53 +1,98 @@
-// The outstanding commands.
+// The outstanding commands, and the results of the latest ones.
 
 import { encodePath, getResource, submitRequest } from "./api.js";
+import { createActions, findStationObstacle } from "./authority.js";
+import { isOutstanding } from "./command-flow.js";
 import { createCountdown } from "./countdown.js";
-import { createConfirmedButton, JUSTIFICATION_FIELD } from "./dialog.js";
-import { createBadge, createElement } from "./dom.js";
+import { createConfirmedButton, JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
+import { createBadge, createButton, createElement, formatTime } from "./dom.js";
 import { COMMAND_COLUMNS, createLiveTable, createTablePage } from "./live-table.js";
+import { createBasis, createReasons } from "./reasons.js";
+import { describeCommand } from "./station-names.js";
+
+const RESULT_PAGE_ROW_COUNT = 10;
 
 const RELEASE_FIELDS = [
   { name: "driveDisabled", label: "I attest that the device's drive is disabled", type: "checkbox", required: true },
   JUSTIFICATION_FIELD,
 ];
 
-async function dispatchPermit(path) {
-  const decision = await submitRequest("POST", `${path}/dispatch`);
-  if (decision.outcome === "REFUSED") {
-    throw new Error(decision.reasons.map((reason) => reason.message).join(" "));
-  }
+const PERMIT_COLUMNS = {
+  State: (permit) => createBadge(permit.state),
+  ...COMMAND_COLUMNS,
+  Holder: (permit) => permit.holder,
+  Requested: (permit) => formatTime(permit.issuedAtWallTimeMs),
+  Detail: (permit) => [
+    permit.state === "ISSUED" ? ["Expires in ", createCountdown(permit.expiresAtLogTimeMs)] : permit.detail,
+    permit.attestations.map((attestation) => ` Release signed by ${attestation.user}.`),
+  ],
+};
+
+async function openDispatchDialog(permit) {
+  const issue = await getResource(encodePath`/v1/decisions/${permit.decisionId}`);
+  const details = createElement("div", {}, createReasons(issue), createBasis(issue));
+  openDialog(`Dispatch: ${describeCommand(permit)}`, [details], "Dispatch", async () => {
+    const decision = await submitRequest("POST", encodePath`/v1/permits/${permit.id}/dispatch`);
+    if (decision.outcome === "REFUSED") {
+      throw new Error(decision.reasons.map((reason) => reason.message).join(" "));
+    }
+  });
 }
 
-function createPermitActions(permit, user) {
-  const path = encodePath`/v1/permits/${permit.id}`;
-  const subject = `${permit.action} ${permit.device}`;
-  const releasePermit = ({ justification }) =>
-    submitRequest("POST", `${path}/release`, { justification, driveDisabled: true });
-  return createElement(
-    "div",
-    { class: "actions" },
-    permit.state === "ISSUED" && [
-      permit.holder === user.name && createConfirmedButton("Dispatch", subject, () => dispatchPermit(path)),
-      createConfirmedButton("Cancel permit", subject, () => submitRequest("DELETE", path)),
-    ],
-    permit.state === "IN_DOUBT" && createConfirmedButton("Sign release", subject, releasePermit, RELEASE_FIELDS),
+function createIssuedActions(permit, user) {
+  const cancelButton = createConfirmedButton("Cancel permit", describeCommand(permit), () =>
+    submitRequest("DELETE", encodePath`/v1/permits/${permit.id}`),
   );
+  if (permit.holder === user.name) {
+    return createActions(
+      null,
+      createButton("Dispatch…", () => openDispatchDialog(permit)),
+      cancelButton,
+    );
+  }
+  const isSupervisor = user.roles.includes("SUPERVISOR");
+  return createActions(
+    isSupervisor ? findStationObstacle(permit.station) : "Needs its holder or a supervisor.",
+    cancelButton,
+  );
+}
+
+function createReleaseActions(permit, user) {
+  const hasSigned = permit.attestations.some((attestation) => attestation.user === user.name);
+  const releasePermit = ({ justification }) =>
+    submitRequest("POST", encodePath`/v1/permits/${permit.id}/release`, { justification, driveDisabled: true });
+  return createActions(
+    hasSigned ? "A second operator must sign." : findStationObstacle(permit.station),
+    createConfirmedButton("Sign release", describeCommand(permit), releasePermit, RELEASE_FIELDS),
+  );
+}
+
+function createResultTable(title, filters) {
+  const query = new URLSearchParams(filters);
+  const loadEndedPermits = async () =>
+    Object.values((await getResource(`/v1/decisions?${query}`)).currentPermits)
+      .filter((permit) => !isOutstanding(permit))
+      .sort((first, second) => second.networkVersion - first.networkVersion);
+  return createLiveTable(title, PERMIT_COLUMNS, loadEndedPermits, {
+    pageRowCount: RESULT_PAGE_ROW_COUNT,
+    actions: createElement("a", { href: `#history?${query}` }, "Full history"),
+  });
 }
 
 export function createPermitsPage({ user }) {
   const getPriority = (permit) => 2 * (permit.state === "IN_DOUBT") + (permit.holder === user.name);
   const columns = {
-    State: (permit) => createBadge(permit.state),
-    ...COMMAND_COLUMNS,
-    Holder: (permit) => permit.holder,
-    "Expires in": (permit) => permit.state === "ISSUED" && createCountdown(permit.expiresAtLogTimeMs),
-    Detail: (permit) => [
-      permit.detail,
-      permit.attestations.map((attestation) => ` Release signed by ${attestation.user}.`),
+    ...PERMIT_COLUMNS,
+    "": (permit) => [
+      permit.state === "ISSUED" && createIssuedActions(permit, user),
+      permit.state === "IN_DOUBT" && createReleaseActions(permit, user),
     ],
-    "": (permit) => createPermitActions(permit, user),
   };
   const loadPermits = async () =>
     (await getResource("/v1/permits")).sort((first, second) => getPriority(second) - getPriority(first));
-  return createTablePage("permit", [createLiveTable("Outstanding commands", columns, loadPermits)]);
+  return createTablePage("heartbeat", [
+    createLiveTable("Outstanding commands", columns, loadPermits),
+    createResultTable("Your latest results", { user: user.name }),
+    createResultTable("Latest results of all users", {}),
+  ]);
 }

@@ -12,3 +12,8 @@ export async function loadStationNames() {
 export function getStationName(station) {
   return names.get(station) ?? station;
 }
+
+/** Names the command of a decision, permit or override. */
+export function describeCommand({ action, device, station }) {
+  return `${action} ${device} at ${getStationName(station)}`;
+}

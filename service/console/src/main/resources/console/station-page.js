@@ -2,12 +2,28 @@
 
 import { encodePath, getResource } from "./api.js";
 import { createDiagram } from "./diagram.js";
-import { createBadge, createButton, createElement, formatConstant, setChildren, updateChildren } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  formatConstant,
+  setChildren,
+  setPageParameters,
+  showNotification,
+  updateChildren,
+} from "./dom.js";
+import { getElementType } from "./equipment.js";
 import { attachPanel, refreshCommand, selectEquipment, updatePanel } from "./equipment-panel.js";
+import { createLinkProblems, SHADOW_MODE_TEXT } from "./station-status.js";
 
 const ZOOM_STEP = 1.4;
 const MIN_ZOOM_TARGET_WIDTH = 300;
 const MAX_ZOOM_TARGETS = 7;
+const OPERATIONS_BY_PARAMETER = new Map([
+  ["OPEN", { action: "OPEN" }],
+  ["CLOSE", { action: "CLOSE" }],
+  ["SYNCHRONIZE", { action: "CLOSE", synchronize: true }],
+]);
 
 function createLegend() {
   return createElement(
@@ -20,12 +36,25 @@ function createLegend() {
   );
 }
 
-export function createStationPage({ user, parameters }) {
+function formatSelection({ equipment, command }) {
+  return new URLSearchParams({
+    id: equipment.station,
+    select: equipment.id,
+    type: getElementType(equipment),
+    ...(command && { action: command.synchronize ? "SYNCHRONIZE" : command.action }),
+  }).toString();
+}
+
+export function createStationPage({ parameters }) {
   const station = parameters.get("id") ?? "";
   const title = createElement("div", { class: "title" });
   const canvas = createElement("div", { class: "canvas" });
+  const warnings = createElement("div", { class: "station-warnings if-current" });
   const zoomTargets = createElement("div", { class: "actions" });
   let pendingSelection = parameters.get("select");
+  let selectionInUrl = null;
+  let receivedState = null;
+  let isRendered = false;
   let diagram = null;
   let geometry = null;
   let state = null;
@@ -36,17 +65,48 @@ export function createStationPage({ user, parameters }) {
     { class: "toolbar" },
     title,
     createLegend(),
-    createButton("−", () => diagram?.zoomBy(1 / ZOOM_STEP), "repeatable"),
-    createButton("+", () => diagram?.zoomBy(ZOOM_STEP), "repeatable"),
-    zoomTargets,
+    createElement(
+      "div",
+      { class: "actions" },
+      createButton("−", () => diagram?.zoomBy(1 / ZOOM_STEP), "repeatable"),
+      createButton("+", () => diagram?.zoomBy(ZOOM_STEP), "repeatable"),
+      zoomTargets,
+    ),
+    warnings,
   );
-  const element = createElement(
-    "div",
-    { class: "split-page" },
-    toolbar,
-    canvas,
-    attachPanel(user, (highlight) => diagram?.showSelection(highlight)),
-  );
+  const panel = attachPanel(showSelection);
+  // The panel precedes the diagram, in which every symbol is a tab stop.
+  const element = createElement("div", { class: "split-page", onkeydown: focusSymbolOnEscape }, toolbar, panel, canvas);
+
+  function focusSymbolOnEscape(event) {
+    if (event.key === "Escape") {
+      canvas.querySelector(".symbol.selected")?.focus();
+    }
+  }
+
+  function showSelection(selection) {
+    diagram?.showSelection(selection);
+    if (
+      diagram &&
+      !pendingSelection &&
+      element.isConnected &&
+      selection.equipment?.station === station &&
+      formatSelection(selection) !== selectionInUrl
+    ) {
+      selectionInUrl = formatSelection(selection);
+      setPageParameters(selectionInUrl);
+    }
+  }
+
+  function restoreSelection(id) {
+    pendingSelection = null;
+    const equipment = diagram.revealEquipment(id, parameters.get("type"));
+    if (equipment) {
+      selectEquipment(equipment, OPERATIONS_BY_PARAMETER.get(parameters.get("action")));
+    } else {
+      showNotification(`The diagram of ${geometry.name} does not show ${id}.`, "error");
+    }
+  }
 
   async function loadDiagram() {
     isLoading = true;
@@ -83,21 +143,37 @@ export function createStationPage({ user, parameters }) {
     updateChildren(
       title,
       createElement("h1", {}, geometry.name),
-      createBadge(state.link.status),
+      createElement("span", { class: "if-current" }, createBadge(state.link.status)),
+      state.shadow && createBadge("UNCHECKED"),
       state.tags.length > 0 && createElement("a", { href: "#tags" }, `Tags: ${state.tags.length}`),
+    );
+    updateChildren(
+      warnings,
+      state.shadow && createElement("p", { class: "note" }, SHADOW_MODE_TEXT),
+      createLinkProblems(state.link),
     );
     updatePanel(state);
     if (pendingSelection) {
-      diagram.selectById(pendingSelection);
-      pendingSelection = null;
+      restoreSelection(pendingSelection);
     }
+  }
+
+  function onStale() {
+    isRendered = false;
+    updatePanel(null);
   }
 
   function onEvent(type, data) {
     if (type === "station") {
-      state = data;
-      renderState();
+      receivedState = data;
+      isRendered = false;
     } else if (type === "heartbeat") {
+      if (!isRendered) {
+        isRendered = true;
+        state = receivedState;
+        state.logTimeMs ??= data.logTimeMs;
+        renderState();
+      }
       refreshCommand();
       if (state.modelHash !== geometry?.modelHash && !isLoading) {
         loadDiagram();
@@ -106,5 +182,5 @@ export function createStationPage({ user, parameters }) {
   }
 
   loadDiagram();
-  return { element, query: { types: "station", station }, onEvent };
+  return { element, query: { types: "station", station }, onEvent, onStale };
 }

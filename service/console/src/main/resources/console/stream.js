@@ -8,10 +8,13 @@ import { getBaseUrl, sendRequest, switchReplica } from "./api.js";
 const MAX_STATE_AGE_MS = 1500;
 const CHECK_INTERVAL_MS = 100;
 const MIN_RECONNECT_INTERVAL_MS = 200;
+const MAX_RESUME_AGE_MS = 600_000;
 
 let subscriber = null;
 let connection = null;
 let lastHeartbeat = null;
+/** The last event id with its time, so that a reconnection or a change of page loses no notice. */
+let resumePoint = null;
 
 /** The monotonic clock stops while the machine sleeps and the wall clock can step back, so both are read. */
 function readClocks() {
@@ -46,6 +49,7 @@ export function unsubscribeFromEvents() {
   connection?.controller.abort();
   connection = null;
   subscriber = null;
+  resumePoint = null;
 }
 
 function openConnection() {
@@ -64,8 +68,15 @@ function openConnection() {
 }
 
 async function readEvents(opened) {
-  const url = `${opened.baseUrl}/v1/events?${new URLSearchParams(subscriber.query)}`;
-  const response = await sendRequest(url, { signal: opened.controller.signal });
+  const query = new URLSearchParams(subscriber.query);
+  if (resumePoint && getElapsedMs(resumePoint.time) < MAX_RESUME_AGE_MS) {
+    query.set("after", resumePoint.eventId);
+  }
+  const response = await sendRequest(`${opened.baseUrl}/v1/events?${query}`, { signal: opened.controller.signal });
+  if (response.status === 409) {
+    // The cluster was restored from a backup.
+    resumePoint = null;
+  }
   if (!response.ok || opened !== connection) {
     return;
   }
@@ -83,16 +94,24 @@ async function readEvents(opened) {
 
 function dispatchBlock(lines, opened) {
   const findField = (name) => lines.find((line) => line.startsWith(`${name}: `))?.slice(name.length + 2);
+  const eventId = findField("id");
+  if (eventId) {
+    resumePoint = { eventId, time: readClocks() };
+  }
   const type = findField("event");
   if (!type) {
     return;
   }
   const data = JSON.parse(findField("data"));
-  subscriber.onEvent(type, data);
-  if (type === "heartbeat") {
-    lastHeartbeat = { ...data, requestTime: opened.requestTime };
-    checkFreshness();
+  if (type !== "heartbeat") {
+    subscriber.onEvent(type, data);
+    return;
   }
+  lastHeartbeat = { ...data, requestTime: opened.requestTime };
+  if (getStateAgeMs() <= MAX_STATE_AGE_MS) {
+    subscriber.onEvent(type, data);
+  }
+  checkFreshness();
 }
 
 function checkFreshness() {

@@ -5,6 +5,7 @@ import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.KeyValueStore.Row;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Alarm;
+import io.interlock.core.api.ChangePage;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.DecisionPage;
 import io.interlock.core.api.Movement;
@@ -14,6 +15,7 @@ import io.interlock.core.api.ObservationPage;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Receipt;
+import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SwitchingOrder;
@@ -22,14 +24,19 @@ import io.interlock.core.state.ArchiveLookup;
 import io.interlock.protocol.codec.BinaryCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every answered request and its outcome, indexed and hash-chained. Entries never expire. Thread-safe. */
 public final class Archive implements ArchiveLookup, AutoCloseable {
     /** The subdirectory of a replica's data directory. */
     public static final String DIRECTORY_NAME = "archive";
+
+    private static final int CHANGE_PAGE_SIZE = 100;
 
     private final KeyValueStore store;
     private volatile StoredEntry lastEntry;
@@ -156,8 +163,48 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     }
 
     public DecisionPage searchDecisions(DecisionQuery query) {
-        return DecisionIndex.searchDecisions(store, query, version ->
+        DecisionPage page = DecisionIndex.searchDecisions(store, query, version ->
                 (Decision) getEntry(version).decodeEntry().listResources().getLast());
+        Map<String, Permit> permits = new TreeMap<>();
+        page.decisions().stream()
+                .map(Decision::permitId)
+                .filter(Objects::nonNull)
+                .forEach(permitId -> permits.computeIfAbsent(permitId, id -> findResource(Permit.class, id)));
+        return new DecisionPage(page.decisions(), page.nextCursor(), permits);
+    }
+
+    /** Returns whether a decision or movement names a station, device or user with this {@code id}. */
+    public boolean hasSwitchingRecords(String id) {
+        return Stream.of(
+                        Keys.DECISION_BY_STATION.createKey(id),
+                        Keys.DECISION_BY_DEVICE.createKey(id),
+                        Keys.DECISION_BY_USER.createKey(id),
+                        Keys.MOVEMENT.createKey(id, SwitchEventIndex.ANY),
+                        Keys.MOVEMENT.createKey(SwitchEventIndex.ANY, id))
+                .anyMatch(prefix ->
+                        store.findFirst(prefix, Keys.appendNumber(prefix, Long.MAX_VALUE), Order.ASCENDING) != null);
+    }
+
+    /** {@code cursor} is null, or the {@code nextCursor} of the previous page. */
+    public ChangePage listEndedChanges(@Nullable String cursor) {
+        List<String> ids = ChangeIndex.listChangeIds(store);
+        int startIndex = cursor == null ? 0 : ids.indexOf(cursor);
+        if (startIndex < 0) {
+            throw RejectedException.createInvalid("cursor is not the nextCursor of an earlier page");
+        }
+        List<ChangePage.EndedChange> changes = new ArrayList<>();
+        for (String id : ids.subList(startIndex, ids.size())) {
+            AdminChange change = Objects.requireNonNull(findResource(AdminChange.class, id));
+            if (change.state() == AdminChange.State.PROPOSED) {
+                continue;
+            }
+            if (changes.size() == CHANGE_PAGE_SIZE) {
+                return new ChangePage(changes, id);
+            }
+            changes.add(new ChangePage.EndedChange(
+                    Objects.requireNonNull(findLastChange(id)).decodeEntry().wallTimeMs(), change));
+        }
+        return new ChangePage(changes, null);
     }
 
     /** A null {@code cause} matches all. */

@@ -85,8 +85,9 @@ public enum DecisionExport {
         for (DecisionQuery next = query; next != null; ) {
             DecisionPage page = archive.searchDecisions(next);
             for (Decision decision : page.decisions()) {
-                Permit permit =
-                        decision.permitId() == null ? null : archive.findResource(Permit.class, decision.permitId());
+                Permit permit = decision.permitId() == null
+                        ? null
+                        : page.currentPermits().get(decision.permitId());
                 String hash = Objects.requireNonNull(archive.findLastChange(decision.decisionId()))
                         .formatHash();
                 output.write(formatDecision(

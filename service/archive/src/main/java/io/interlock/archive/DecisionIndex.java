@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -59,10 +60,10 @@ final class DecisionIndex {
             });
         }
         if (decisions.size() < query.limit() && scannedKeys.size() < MAX_SCANNED_ROWS) {
-            return new DecisionPage(decisions, null);
+            return new DecisionPage(decisions, null, Map.of());
         }
         byte[] lastKey = scannedKeys.getLast();
-        return new DecisionPage(decisions, HexFormat.of().formatHex(lastKey, prefix.length, lastKey.length));
+        return new DecisionPage(decisions, HexFormat.of().formatHex(lastKey, prefix.length, lastKey.length), Map.of());
     }
 
     private static byte[] selectPrefix(DecisionQuery query) {

@@ -23,7 +23,7 @@ record SwitchEventIndex<T extends Resource>(
             new SwitchEventIndex<>(Keys.OBSERVATION, Observation.class, Observation::station, Observation::device);
 
     /** Stands for every station or device. No id is empty. */
-    private static final String ANY = "";
+    static final String ANY = "";
     /** Bounds the work for one page when few events match. */
     private static final int MAX_SCANNED_EVENTS = 100_000;
 

@@ -7,6 +7,7 @@ import static io.interlock.protocol.http.PathSegments.encodeSegment;
 import io.interlock.client.ApiCall.RetryPolicy;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.ChangePage;
 import io.interlock.core.api.GridSettings;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.SensorOutage;
@@ -60,6 +61,13 @@ public final class Administration {
 
     public CompletableFuture<List<AdminChange>> listProposedChanges() {
         return caller.getList("/v1/changes", AdminChange[].class);
+    }
+
+    /** {@code cursor} is null, or the {@code nextCursor} of the previous page. */
+    public CompletableFuture<ChangePage> listEndedChanges(@Nullable String cursor) {
+        return caller.getResource(
+                "/v1/change-history" + encodeQuery(cursor == null ? Map.of() : Map.of("cursor", cursor)),
+                ChangePage.class);
     }
 
     public CompletableFuture<List<User>> listUsers() {

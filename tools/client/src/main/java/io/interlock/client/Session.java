@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operating API for one user. Commands and dispatches take the caller's {@code requestId}, so that the caller can
@@ -137,6 +138,22 @@ public final class Session {
     public CompletableFuture<RuleOverride> requestOverride(String decisionId, String justification) {
         Request request = new Request.RequestOverride(createRequestId(), decisionId, justification);
         return caller.postJson("/v1/overrides", request, RuleOverride.class);
+    }
+
+    /** Withdraws this user's override, or rejects another user's. */
+    public CompletableFuture<RuleOverride> cancelOverride(String overrideId, @Nullable String reason) {
+        Request request = new Request.CancelOverride(createRequestId(), overrideId, reason);
+        return caller.sendJson(
+                HttpMethod.DELETE,
+                "/v1/overrides/" + encodeSegment(overrideId),
+                request,
+                RetryPolicy.AFTER_FAILURE,
+                RuleOverride.class);
+    }
+
+    /** Returns an open or ended override. */
+    public CompletableFuture<RuleOverride> getOverride(String overrideId) {
+        return caller.getResource("/v1/overrides/" + encodeSegment(overrideId), RuleOverride.class);
     }
 
     public CompletableFuture<RuleOverride> approveOverride(String overrideId) {

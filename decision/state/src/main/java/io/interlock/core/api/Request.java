@@ -1,5 +1,6 @@
 package io.interlock.core.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.Action;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Request.ReleasePermit.class, name = "releasePermit"),
     @JsonSubTypes.Type(value = Request.RequestOverride.class, name = "requestOverride"),
     @JsonSubTypes.Type(value = Request.ApproveOverride.class, name = "approveOverride"),
+    @JsonSubTypes.Type(value = Request.CancelOverride.class, name = "cancelOverride"),
     @JsonSubTypes.Type(value = Request.AddTag.class, name = "addTag"),
     @JsonSubTypes.Type(value = Request.JoinTag.class, name = "joinTag"),
     @JsonSubTypes.Type(value = Request.RemoveTag.class, name = "removeTag"),
@@ -113,11 +115,19 @@ public sealed interface Request {
     /** Approves another user's override. Yields the {@link RuleOverride}. */
     record ApproveOverride(@Nullable String requestId, String overrideId) implements Request {}
 
+    /** Withdraws the user's own unused override, or rejects another user's. Yields the {@link RuleOverride}. */
+    @SinceLevel(2)
+    record CancelOverride(
+            @Nullable String requestId,
+            String overrideId,
+            @Nullable String reason) implements Request {}
+
     /**
      * Adds a tag. DO_NOT_OPERATE names a {@code device}; the other kinds name a section by either a {@code node} or a
      * {@code line}. Yields a {@link Tag}.
      *
      * @param alreadyApplied the user's statement that a crew has applied this PORTABLE_EARTH, which is then never refused
+     * @param transformer replaces {@code line}; {@code node} then selects a winding, which only a PORTABLE_EARTH requires
      */
     record AddTag(
             @Nullable String requestId,
@@ -126,7 +136,10 @@ public sealed interface Request {
             @Nullable String node,
             @Nullable String line,
             String note,
-            @SinceLevel(2) boolean alreadyApplied)
+            @SinceLevel(2) boolean alreadyApplied,
+
+            @SinceLevel(2) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String transformer)
             implements Request {
         public AddTag(
                 @Nullable String requestId,
@@ -135,7 +148,7 @@ public sealed interface Request {
                 @Nullable String node,
                 @Nullable String line,
                 String note) {
-            this(requestId, kind, device, node, line, note, false);
+            this(requestId, kind, device, node, line, note, false, null);
         }
     }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param permitId the permit that consumed it
  * @param refusedUser the user of the refused decision; if that is a SCADA proxy, its next matching command
  *     consumes the override
+ * @param cancellation who rejected or withdrew it, or null
  */
 public record RuleOverride(
         String id,
@@ -27,7 +28,8 @@ public record RuleOverride(
         @Nullable String approvedBy,
         long expiresAtLogTimeMs,
         @Nullable String permitId,
-        @SinceLevel(value = 2, omittable = true) @Nullable String refusedUser)
+        @SinceLevel(value = 2, omittable = true) @Nullable String refusedUser,
+        @SinceLevel(2) @Nullable Cancellation cancellation)
         implements Resource {
     public static final long LIFETIME_MS = 300_000;
 
@@ -37,22 +39,37 @@ public record RuleOverride(
         APPROVED,
         CONSUMED,
         EXPIRED,
-        VOIDED
+        VOIDED,
+        @SinceLevel(2)
+        REJECTED,
+        @SinceLevel(2)
+        WITHDRAWN
+    }
+
+    /** A user's decision to end an override unused. */
+    public record Cancellation(String user, @Nullable String reason) {}
+
+    public RuleOverride markCancelled(Cancellation cause) {
+        return copyWith(cause.user().equals(requestedBy) ? State.WITHDRAWN : State.REJECTED, approvedBy, null, cause);
     }
 
     public RuleOverride withState(State newState) {
-        return copyWith(newState, approvedBy, permitId);
+        return copyWith(newState, approvedBy, permitId, cancellation);
     }
 
     public RuleOverride markApproved(String approver) {
-        return copyWith(State.APPROVED, approver, null);
+        return copyWith(State.APPROVED, approver, null, null);
     }
 
     public RuleOverride markConsumed(String consumingPermitId) {
-        return copyWith(State.CONSUMED, approvedBy, consumingPermitId);
+        return copyWith(State.CONSUMED, approvedBy, consumingPermitId, null);
     }
 
-    private RuleOverride copyWith(State newState, @Nullable String approver, @Nullable String newPermitId) {
+    private RuleOverride copyWith(
+            State newState,
+            @Nullable String approver,
+            @Nullable String newPermitId,
+            @Nullable Cancellation newCancellation) {
         return new RuleOverride(
                 id,
                 newState,
@@ -67,6 +84,7 @@ public record RuleOverride(
                 approver,
                 expiresAtLogTimeMs,
                 newPermitId,
-                refusedUser);
+                refusedUser,
+                newCancellation);
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param stations the station of the tagged device, or those of the tagged section
  * @param owners the users who must each remove it; empty once it is removed
  * @param warning why earthing was refused where this portable earth was recorded as already applied, or null
+ * @param transformer the tagged transformer, of which {@code node} is a winding, or null
  */
 public record Tag(
         String id,
@@ -22,7 +23,8 @@ public record Tag(
         String note,
         long addedAtWallTimeMs,
         List<String> owners,
-        @SinceLevel(2) @Nullable String warning)
+        @SinceLevel(2) @Nullable String warning,
+        @SinceLevel(2) @Nullable String transformer)
         implements Resource {
     public Tag withOwner(String owner) {
         return withOwners(
@@ -34,6 +36,7 @@ public record Tag(
     }
 
     private Tag withOwners(List<String> newOwners) {
-        return new Tag(id, kind, device, node, line, stations, note, addedAtWallTimeMs, newOwners, warning);
+        return new Tag(
+                id, kind, device, node, line, stations, note, addedAtWallTimeMs, newOwners, warning, transformer);
     }
 }

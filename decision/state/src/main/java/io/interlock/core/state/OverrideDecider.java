@@ -54,14 +54,32 @@ final class OverrideDecider {
                 null,
                 context.logTimeMs() + RuleOverride.LIFETIME_MS,
                 null,
-                decision.user());
+                decision.user(),
+                null);
+    }
+
+    /** The requester needs no authority, so that a user who has lost it can still withdraw. */
+    RuleOverride cancelOverride(User user, Request.CancelOverride request) {
+        RuleOverride override = requireOpenOverride(request.overrideId());
+        if (!override.requestedBy().equals(user.name())) {
+            DecisionContext.requireAuthority(user, List.of(override.station()));
+        }
+        if (request.reason() != null) {
+            DecisionContext.validateText("reason", request.reason(), DecisionContext.MAX_TEXT_LENGTH);
+        }
+        return override.markCancelled(new RuleOverride.Cancellation(user.name(), request.reason()));
+    }
+
+    private RuleOverride requireOpenOverride(String overrideId) {
+        RuleOverride override = context.state().overrides.findValue(overrideId);
+        if (override == null) {
+            throw RejectedException.createNotFound("open override", overrideId);
+        }
+        return override;
     }
 
     RuleOverride approveOverride(User user, Request.ApproveOverride request) {
-        RuleOverride override = context.state().overrides.findValue(request.overrideId());
-        if (override == null) {
-            throw RejectedException.createNotFound("open override", request.overrideId());
-        }
+        RuleOverride override = requireOpenOverride(request.overrideId());
         DecisionContext.requireAuthority(user, List.of(override.station()));
         if (override.requestedBy().equals(user.name())) {
             throw RejectedException.createForbidden("User '" + user.name() + "' requested override " + override.id()

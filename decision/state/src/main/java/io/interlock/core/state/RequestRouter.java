@@ -59,6 +59,8 @@ final class RequestRouter {
                 toAnswer.apply(new OverrideDecider(context).requestOverride(user, request));
             case Request.ApproveOverride request ->
                 toAnswer.apply(new OverrideDecider(context).approveOverride(user, request));
+            case Request.CancelOverride request ->
+                toAnswer.apply(new OverrideDecider(context).cancelOverride(user, request));
             case Request.AddTag request -> toAnswer.apply(new TagDecider(context).addTag(user, request));
             case Request.JoinTag request -> toAnswer.apply(new TagDecider(context).joinTag(user, request));
             case Request.RemoveTag request -> toAnswer.apply(new TagDecider(context).removeTag(user, request));

@@ -37,20 +37,23 @@ final class TagDecider {
 
     Tag addTag(User user, Request.AddTag request) {
         DecisionContext.validateText("note", request.note(), DecisionContext.MAX_TEXT_LENGTH);
-        List<String> targetIds = Stream.of(request.device(), request.node(), request.line())
+        String node = findNode(request);
+        List<String> targetIds = Stream.of(request.device(), node, request.line())
                 .filter(Objects::nonNull)
                 .toList();
         boolean isOnDevice = request.kind() == TagKind.DO_NOT_OPERATE;
         if (targetIds.size() != 1 || isOnDevice != (request.device() != null)) {
             throw RejectedException.createInvalid("A " + request.kind() + " tag must name "
-                    + (isOnDevice ? "a device, and no node or line" : "either a node or a line, and no device"));
+                    + (isOnDevice
+                            ? "a device, and no node, line or transformer"
+                            : "either a node, a line or a transformer, and no device"));
         }
         if (request.alreadyApplied() && request.kind() != TagKind.PORTABLE_EARTH) {
             throw RejectedException.createInvalid(
                     "alreadyApplied is true, but kind is " + request.kind() + "; expected PORTABLE_EARTH");
         }
         int target = TagTable.findTarget(
-                createTag(user, request, List.of(), null),
+                createTag(user, request, node, List.of(), null),
                 context.getTables().grid().getCompiledModel());
         if (target == IdIndex.ABSENT) {
             String sectionType = request.line() == null ? "node" : "line";
@@ -60,7 +63,7 @@ final class TagDecider {
                 ? List.of(model.getSwitch(target).station())
                 : model.getSectionNodes(model.getNodeSection(target))
                         .intStream()
-                        .mapToObj(node -> model.getNode(node).station())
+                        .mapToObj(member -> model.getNode(member).station())
                         .distinct()
                         .toList();
         DecisionContext.requireAuthority(user, stations);
@@ -73,7 +76,7 @@ final class TagDecider {
             throw RejectedException.createConflict(
                     "The " + request.kind() + " tag cannot be added. " + String.join(" ", obstacles) + advice);
         }
-        return createTag(user, request, stations, obstacles.isEmpty() ? null : obstacles.getFirst());
+        return createTag(user, request, node, stations, obstacles.isEmpty() ? null : obstacles.getFirst());
     }
 
     Tag joinTag(User user, Request.JoinTag request) {
@@ -98,6 +101,27 @@ final class TagDecider {
             throw RejectedException.createNotFound("tag", tagId);
         }
         return tag;
+    }
+
+    /** A hold on any winding protects the whole transformer, because the rules of a hold follow paths through it. */
+    private @Nullable String findNode(Request.AddTag request) {
+        String transformer = request.transformer();
+        if (transformer == null) {
+            return request.node();
+        }
+        List<String> windings = model.getDefinition().transformers().stream()
+                .filter(branch -> branch.id().equals(transformer))
+                .findFirst()
+                .orElseThrow(() -> RejectedException.createNotFound("transformer", transformer))
+                .nodes();
+        String node = request.node() == null && request.kind() != TagKind.PORTABLE_EARTH
+                ? windings.getFirst()
+                : request.node();
+        if (node == null || !windings.contains(node)) {
+            throw RejectedException.createInvalid(
+                    "node must select a winding of transformer '" + transformer + "': one of " + windings);
+        }
+        return node;
     }
 
     private List<String> findObstacles(TagKind kind, int target) {
@@ -146,17 +170,19 @@ final class TagDecider {
                 .formatted(permit.id(), permit.holder(), permit.device(), permit.state(), effect);
     }
 
-    private Tag createTag(User user, Request.AddTag request, List<String> stations, @Nullable String warning) {
+    private Tag createTag(
+            User user, Request.AddTag request, @Nullable String node, List<String> stations, @Nullable String warning) {
         return new Tag(
                 context.createId(IdType.TAG),
                 request.kind(),
                 request.device(),
-                request.node(),
+                node,
                 request.line(),
                 stations,
                 request.note(),
                 context.wallTimeMs(),
                 List.of(user.name()),
-                warning);
+                warning,
+                request.transformer());
     }
 }

@@ -35,6 +35,21 @@ class OverrideTest {
     }
 
     @Test
+    void endsByRejectionOrWithdrawal() {
+        String overrideId = createApprovedOverride();
+        assertRejected(FORBIDDEN, "authority", () -> cancelOverride("viewer", overrideId));
+
+        RuleOverride rejected = cancelOverride("bob", overrideId);
+
+        assertThat(rejected.state()).isEqualTo(RuleOverride.State.REJECTED);
+        assertThat(rejected.cancellation()).isEqualTo(new RuleOverride.Cancellation("bob", "wrong feeder"));
+        assertRefused(openFeeder(overrideId), ReasonCode.LOAD_INTERRUPTION);
+        assertThat(cancelOverride("alice", requestOverride(openFeeder(null))).state())
+                .isEqualTo(RuleOverride.State.WITHDRAWN);
+        assertThat(interlock.getState().getOverrides()).isEmpty();
+    }
+
+    @Test
     void appliesTheOverrideAgainAtDispatch() {
         assertAccepted(interlock.dispatchPermit(openFeeder(createApprovedOverride())));
     }
@@ -97,6 +112,11 @@ class OverrideTest {
         return ((RuleOverride) interlock.submitRequest(
                         "alice", new Request.RequestOverride(null, decision.decisionId(), "planned outage")))
                 .id();
+    }
+
+    private RuleOverride cancelOverride(String user, String overrideId) {
+        return (RuleOverride)
+                interlock.submitRequest(user, new Request.CancelOverride(null, overrideId, "wrong feeder"));
     }
 
     private void approveOverride(String user, String overrideId) {

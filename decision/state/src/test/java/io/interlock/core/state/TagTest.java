@@ -144,6 +144,6 @@ class TagTest {
 
     private Tag recordAppliedTag(TagKind kind) {
         return (Tag) interlock.submitRequest(
-                "alice", new Request.AddTag(null, kind, null, null, "SPUR", "crew on site", true));
+                "alice", new Request.AddTag(null, kind, null, null, "SPUR", "crew on site", true, null));
     }
 }

@@ -1,6 +1,7 @@
 package io.interlock.console.diagram;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The geometry of a station's single-line diagram, in pixels with y pointing down. It depends on the model only. */
 public record StationDiagram(
@@ -39,11 +40,17 @@ public record StationDiagram(
      * An element of the model.
      *
      * @param remoteStations the ids of the other stations that a line reaches
+     * @param windingNode the node of the transformer winding that the symbol shows
      */
     public record Equipment(
-            SymbolKind kind, String id, String name, boolean synchroCheck, List<String> remoteStations) {
+            SymbolKind kind,
+            String id,
+            String name,
+            boolean synchroCheck,
+            List<String> remoteStations,
+            @Nullable String windingNode) {
         static Equipment of(SymbolKind kind, String id, String name) {
-            return new Equipment(kind, id, name, false, List.of());
+            return new Equipment(kind, id, name, false, List.of(), null);
         }
     }
 

@@ -72,7 +72,7 @@ final class StationGraphBuilder {
             return;
         }
         SymbolKind kind = SymbolKind.valueOf(model.getSwitchKind(point).name());
-        Equipment device = new Equipment(kind, id, name, model.getSwitch(point).synchroCheck(), List.of());
+        Equipment device = new Equipment(kind, id, name, model.getSwitch(point).synchroCheck(), List.of(), null);
         if (kind == SymbolKind.EARTHING_SWITCH) {
             first.shunts.add(device);
         } else {
@@ -100,7 +100,7 @@ final class StationGraphBuilder {
         for (int remote : remoteStations) {
             label = Names.removeWord(label, model.getStations().getName(remote));
         }
-        Equipment equipment = new Equipment(SymbolKind.LINE, line.id(), getName(line), false, remoteIds);
+        Equipment equipment = new Equipment(SymbolKind.LINE, line.id(), getName(line), false, remoteIds, null);
         getVertex(localEnd).terminals.add(new Terminal(equipment, label, remoteNames, true));
     }
 
@@ -113,7 +113,13 @@ final class StationGraphBuilder {
                         .mapToObj(other ->
                                 Names.formatVoltage(model.getNode(other).nominalKv()))
                         .collect(joining(", ", "to ", ""));
-                Equipment equipment = Equipment.of(SymbolKind.TRANSFORMER, transformer.id(), getName(transformer));
+                Equipment equipment = new Equipment(
+                        SymbolKind.TRANSFORMER,
+                        transformer.id(),
+                        getName(transformer),
+                        false,
+                        List.of(),
+                        model.getNodes().getId(end));
                 boolean isInfeed = Arrays.stream(ends)
                         .anyMatch(other -> model.getNode(other).nominalKv()
                                 > model.getNode(end).nominalKv());

@@ -20,9 +20,11 @@ import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.StationColoring;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ public final class GridView {
     private final List<StationLink> links;
     private final Map<String, List<Permit>> permitsByStation;
     private final List<Tag> tags;
+    private final Map<String, String> sectionsByTag = new HashMap<>();
+    private final Set<String> shadowStations = new HashSet<>();
     private final Map<Integer, LastKnownValue> lastKnownByPoint = new HashMap<>();
     private final long pendingOverrideCount;
     private final long inDoubtCount;
@@ -61,6 +65,14 @@ public final class GridView {
                 .filter(point -> topology.getReading(point).isUnknown())
                 .forEach(point -> lastKnownByPoint.computeIfAbsent(point, state::findLastKnownValue));
         List<Permit> permits = state.getOutstandingPermits();
+        tags.stream()
+                .filter(tag -> tag.device() == null)
+                .forEach(tag -> sectionsByTag.put(
+                        tag.id(), model.getSectionId(model.getNodeSection(state.findTagTarget(tag)))));
+        links.stream()
+                .map(StationLink::station)
+                .filter(station -> state.getCommissioning(station).isShadow())
+                .forEach(shadowStations::add);
         permitsByStation = permits.stream().collect(Collectors.groupingBy(Permit::station));
         inDoubtCount = permits.stream()
                 .filter(permit -> permit.state() == PermitState.IN_DOUBT)
@@ -167,6 +179,10 @@ public final class GridView {
                 sensorsOutOfService.add(model.getPoints().getId(point));
             }
         }
+        List<Tag> stationTags =
+                tags.stream().filter(tag -> tag.stations().contains(stationId)).toList();
+        Map<String, String> tagSections = new HashMap<>();
+        stationTags.forEach(tag -> tagSections.computeIfAbsent(tag.id(), sectionsByTag::get));
         return new StationColoring(
                 stationId,
                 version,
@@ -175,9 +191,11 @@ public final class GridView {
                 sections,
                 readings,
                 permitsByStation.getOrDefault(stationId, List.of()),
-                tags.stream().filter(tag -> tag.stations().contains(stationId)).toList(),
+                stationTags,
                 sensorsOutOfService,
-                lastKnown);
+                lastKnown,
+                tagSections,
+                shadowStations.contains(stationId));
     }
 
     private GridSummary getSummary() {

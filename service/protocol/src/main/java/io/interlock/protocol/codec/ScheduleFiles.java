@@ -38,9 +38,12 @@ public final class ScheduleFiles {
             throw new InvalidInputException("only a supply plan has orders, so there is no order " + orderNumber);
         }
         if (json == null) {
-            return new Schedule(CsvTable.parse(content, List.of("device", "action")).rows().stream()
-                    .map(ScheduleFiles::parseStep)
-                    .toList());
+            return new Schedule(
+                    ScheduleFooter.removeFooter(CsvTable.parse(content, List.of("device", "action"))
+                                    .rows())
+                            .stream()
+                            .map(ScheduleFiles::parseStep)
+                            .toList());
         }
         if (json.has("clearsRefusal")) {
             return convertPlan(Json.read(content, Remedy.class).plan());

@@ -12,6 +12,8 @@ import java.util.Map;
 /** Everything that the diagram of a station shows, at one version. Maps are keyed by section id and by point id.
  *
  * @param lastKnown the earlier values of the unknown points, with their ages at this version
+ * @param tagSections the section of each hold and portable earth, by tag id
+ * @param shadow whether the station is in shadow mode, in which its SCADA's commands are not checked
  */
 public record StationColoring(
         String station,
@@ -23,10 +25,14 @@ public record StationColoring(
         List<Permit> permits,
         List<Tag> tags,
         List<String> sensorsOutOfService,
-        Map<String, LastKnownValue> lastKnown) {
+        Map<String, LastKnownValue> lastKnown,
+        Map<String, String> tagSections,
+        boolean shadow) {
     /** Compares everything but the version and the ages, which change continuously. */
     public boolean hasSameContent(StationColoring other) {
         return link.status() == other.link.status()
+                && shadow == other.shadow
+                && link.problems().equals(other.link.problems())
                 && sections.equals(other.sections)
                 && readings.equals(other.readings)
                 && permits.equals(other.permits)

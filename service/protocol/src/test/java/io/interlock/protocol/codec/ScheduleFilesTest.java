@@ -14,6 +14,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScheduleFilesTest {
     private static final String SPREADSHEET =
@@ -39,6 +41,44 @@ class ScheduleFilesTest {
         assertThatThrownBy(() -> parseText(Json.format(new Plan(
                         1, false, List.of(), List.of(), "a tag", List.of(), List.of(), List.of(), List.of(), null))))
                 .hasMessageContaining("a tag");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Total;;2",
+                ";;Total: 2 steps",
+                ";2;TOTAL",
+                "2 rows",
+                "--- End of schedule ---",
+                "-----",
+                "Prepared by;operator1\n\nApproved by: operator2;;2027-01-31\n;;Page 1 of 1"
+            })
+    void skipsAFooter(String footer) {
+        assertThat(parseText(SPREADSHEET + footer)).isEqualTo(EXPECTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "3;;C.Q0",
+                ";;C.Q0",
+                ";opne;C.Q0",
+                ";open;",
+                ";;TOTAL 3TR.1 DJ",
+                ";;End Q9",
+                "Then apply the earths",
+                "End;opne;C.Q0",
+                "Checked: close C.Q0 last",
+                "Total;;2\n3;open;C.Q0"
+            })
+    void rejectsARowThatMayBeAStep(String row) {
+        assertThatThrownBy(() -> parseText(SPREADSHEET + row)).hasMessageStartingWith("line 7:");
+    }
+
+    @Test
+    void keepsALastStepWhoseDeviceIsAFooterLabel() {
+        assertThat(parseText("device,action\nEnd,open").steps()).hasSize(1);
     }
 
     @Property(seed = "1", tries = 300)

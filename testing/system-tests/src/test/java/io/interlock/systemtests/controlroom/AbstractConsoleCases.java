@@ -14,6 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class AbstractConsoleCases {
     static final String MARKUP = "<b class=injected>Ashby</b>";
 
+    static final String PROXIED_STATION = "S7";
+
     TestCluster cluster;
     Browser browser;
 
@@ -26,6 +28,10 @@ abstract class AbstractConsoleCases {
                         status -> status.ready() && status.freshStationCount() == status.stationCount()));
         browser = new Browser();
         browser.signIn(cluster.getUrl("r1"), cluster.getClusterFile().getToken("operator1"));
+    }
+
+    void switchUser(String user) {
+        browser.signInAgain(cluster.getClusterFile().getToken(user));
     }
 
     @AfterEach

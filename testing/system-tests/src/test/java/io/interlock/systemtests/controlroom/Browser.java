@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.openqa.selenium.By;
 import org.openqa.selenium.InvalidElementStateException;
@@ -19,11 +21,16 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.chromium.ChromiumNetworkConditions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
 /** One signed-in console in headless Chromium. Every lookup waits for its element. */
 final class Browser implements AutoCloseable {
+    private static final Duration DOUBLE_CLICK_INTERVAL = Duration.ofMillis(200);
+    private static final int MAX_TAB_PRESS_COUNT = 200;
+
     private final ChromeDriver driver;
 
     Browser() {
@@ -40,6 +47,8 @@ final class Browser implements AutoCloseable {
                         "--disable-background-networking",
                         "--disable-component-update",
                         "--disable-sync");
+        // The cluster's certificate authority exists only for this test.
+        options.setAcceptInsecureCerts(true);
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
         }
@@ -53,6 +62,15 @@ final class Browser implements AutoCloseable {
 
     void signIn(String url, String token) {
         driver.get(url);
+        submitToken(token);
+    }
+
+    void signInAgain(String token) {
+        clickButton("Sign out");
+        submitToken(token);
+    }
+
+    private void submitToken(String token) {
         typeText("[name=token]", token + Keys.ENTER);
         waitForElement("[data-freshness=current]");
     }
@@ -91,7 +109,56 @@ final class Browser implements AutoCloseable {
     }
 
     void clickButton(String label) {
-        interactWith(By.xpath("//button[not(@disabled) and .='" + label + "']"), WebElement::click);
+        interactWith(locateButton("", label), WebElement::click);
+    }
+
+    void clickRowButton(String cellText, String label) {
+        interactWith(locateButton("//tr[td='" + cellText + "']", label), WebElement::click);
+    }
+
+    /** The interval lets the reply to the first click change the page before the second. */
+    void doubleClickButton(String label) {
+        interactWith(
+                locateButton("", label),
+                button -> new Actions(driver)
+                        .click(button)
+                        .pause(DOUBLE_CLICK_INTERVAL)
+                        .click()
+                        .perform());
+    }
+
+    /** Returns the number of key presses that move the focus to the element with the text {@code label}. */
+    int pressTabUntil(String label) {
+        int pressCount = 0;
+        while (pressCount < MAX_TAB_PRESS_COUNT
+                && !label.equals(executeScript("return document.activeElement.textContent"))) {
+            new Actions(driver).sendKeys(Keys.TAB).perform();
+            pressCount++;
+        }
+        return pressCount;
+    }
+
+    /** Affects only the requests that were sent after the first call. */
+    void setOffline(boolean isOffline) {
+        ChromiumNetworkConditions conditions = new ChromiumNetworkConditions();
+        conditions.setOffline(isOffline);
+        conditions.setLatency(Duration.ofMillis(1));
+        driver.setNetworkConditions(conditions);
+    }
+
+    void setDownloadDirectory(Path directory) {
+        driver.executeCdpCommand(
+                "Browser.setDownloadBehavior", Map.of("behavior", "allow", "downloadPath", directory.toString()));
+    }
+
+    boolean hasHorizontalOverflow(String selector) {
+        return (Boolean) executeScript(
+                "const element = document.querySelector(arguments[0]); return element.scrollWidth > element.clientWidth",
+                selector);
+    }
+
+    private static By locateButton(String ancestorPath, String label) {
+        return By.xpath(ancestorPath + "//button[not(@disabled) and .='" + label + "']");
     }
 
     void clickElement(String selector) {

@@ -101,7 +101,16 @@ class ClientCommandsTest {
         assertThat(runCommand(0, "permits")).contains(permit, "ISSUED");
         assertThat(runCommand(0, "dispatch " + permit + " --wait --request-id once"))
                 .contains("COMPLETED");
-        assertThat(runCommand(0, "dispatch " + permit + " --request-id once")).contains("replayed");
+        assertThat(runCommand(0, "dispatch " + permit + " --request-id once")).contains("replayed", "is COMPLETED");
+        String issue = queryJson(0, "/decisionId", "permits show " + permit);
+        assertThat(runCommand(0, "decisions show " + issue)).contains("PERMITTED", "is COMPLETED");
+        assertThat(queryJson(0, "/permitState", "decisions show " + issue)).isEqualTo("COMPLETED");
+        assertThat(runCommand(0, "decisions --device s1.33.f1.q0 --by OPERATOR1"))
+                .containsPattern(issue + ".* PERMITTED +COMPLETED");
+        assertThat(runCommand(2, "decisions --station Nowhere")).contains("no station 'Nowhere'");
+        String unused = queryJson(0, "/id", "override request " + decision + " --justification agreed");
+        assertThat(runCommand(0, "override reject " + unused + " --reason late --user operator2"))
+                .contains("REJECTED");
         assertThat(runCommand(1, "dispatch " + permit)).contains("PERMIT_USED");
 
         String cancelled = queryJson(0, "/permitId", "submit close S1.33.F1.Q0");
@@ -309,6 +318,7 @@ class ClientCommandsTest {
         runCommand(3, "changes approve " + change + " --user admin1");
         assertThat(runCommand(0, "changes")).contains(change, "set EARTH_SPREAD to LOCKED for the grid");
         runCommand(0, "changes reject " + change + " --user admin2");
+        assertThat(runCommand(0, "changes history")).containsPattern(change + ".* REJECTED +admin1 +admin2");
         applyChange("rules set earth_spread locked --station S9");
         assertThat(runCommand(0, "rules")).containsPattern("EARTH_SPREAD +LOCKED +station S9");
 

@@ -2,6 +2,8 @@ package io.interlock.systemtests.controlroom;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.protocol.codec.Json;
@@ -27,7 +29,18 @@ class ConsoleTest {
         ModelDefinition generated = GridGenerator.generate(20, 1);
         String model =
                 Json.format(generated).replace(generated.stations().getFirst().name(), AbstractConsoleCases.MARKUP);
-        cluster = TestCluster.start(directory, Json.read(model.getBytes(UTF_8), ModelDefinition.class));
+        // Only the first station uses IEC 60870-5-104.
+        ObjectNode tree = Json.read(model.getBytes(UTF_8), ObjectNode.class);
+        ArrayNode stations = tree.withArrayProperty("stations");
+        stations.insert(
+                0, stations.remove(stations.findValuesAsText("id").indexOf(AbstractConsoleCases.PROXIED_STATION)));
+        cluster = TestCluster.start(
+                directory,
+                Json.read(Json.write(tree), ModelDefinition.class),
+                options -> options.withHttps(true)
+                        .withIec104Stations(1)
+                        .withScadaProxy(true)
+                        .withLeaderTimeoutMs(TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS));
         cluster.updateField("/settings", "{'travelTimePercent': 1}");
     }
 
@@ -44,4 +57,7 @@ class ConsoleTest {
 
     @Nested
     class Switching extends SwitchingCases {}
+
+    @Nested
+    class Administration extends AdministrationCases {}
 }

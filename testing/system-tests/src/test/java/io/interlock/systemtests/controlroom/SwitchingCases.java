@@ -125,7 +125,7 @@ abstract class SwitchingCases extends AbstractConsoleCases {
         browser.clickButton("Check");
         browser.waitForElement("tbody [data-code=TAGGED]");
 
-        Map.of("history", "Work order 17", "health", "leader", "administration", "supervisor1", "grid", MARKUP)
+        Map.of("history", "Work order 17", "health", "leader", "administration", "Proposed changes", "grid", MARKUP)
                 .forEach((page, text) -> {
                     browser.openPage(page);
                     browser.waitForElement("nav .active[href='#" + page + "']");

@@ -4,7 +4,12 @@ import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.ChangePage;
+import io.interlock.core.api.ChangePage.EndedChange;
 import io.interlock.core.api.Tokens;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -12,6 +17,17 @@ import picocli.CommandLine.Parameters;
 @AutoService(Subcommand.class)
 @Command(name = "changes", description = "List, approve or reject the changes that await a second administrator.")
 public final class ChangesCommand extends ClientCommand {
+    private static final Table<EndedChange> ENDED_CHANGES = new Table<EndedChange>()
+            .addColumn("CHANGE", ended -> ended.change().id())
+            .addColumn("TIME", ended -> Instant.ofEpochMilli(ended.wallTimeMs()))
+            .addColumn("STATE", ended -> ended.change().state())
+            .addColumn("PROPOSED BY", ended -> ended.change().proposedBy())
+            .addColumn("DECIDED BY", ended -> ended.change().decidedBy())
+            .addColumn("JUSTIFICATION", ended -> ended.change().justification())
+            .addColumn(
+                    "ACTION",
+                    ended -> AdminActionTexts.describeAction(ended.change().action()));
+
     @Override
     public Integer call() {
         return printTable(
@@ -21,6 +37,21 @@ public final class ChangesCommand extends ClientCommand {
                         .addColumn("PROPOSED BY", AdminChange::proposedBy)
                         .addColumn("JUSTIFICATION", AdminChange::justification)
                         .addColumn("ACTION", change -> AdminActionTexts.describeAction(change.action())));
+    }
+
+    @Command(name = "history", description = "List the ended changes, with who proposed and decided each.")
+    int listEndedChanges() {
+        return runWithSession(session -> {
+            List<EndedChange> changes = new ArrayList<>();
+            String cursor = null;
+            do {
+                ChangePage page =
+                        session.getAdministration().listEndedChanges(cursor).join();
+                changes.addAll(page.changes());
+                cursor = page.nextCursor();
+            } while (cursor != null);
+            return printResult(changes, ENDED_CHANGES::formatRows, true);
+        });
     }
 
     @Command(name = "approve", description = "Approve and apply another administrator's proposal.")

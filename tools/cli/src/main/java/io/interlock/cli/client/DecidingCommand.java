@@ -25,8 +25,13 @@ abstract class DecidingCommand extends ClientCommand {
     final int printDecision(Function<Session, CompletableFuture<Decision>> request) {
         int exitCode = runWithSession(session -> {
             Decision decision = request.apply(session).join();
-            int decisionCode =
-                    printResult(decision, TextFormats::formatDecision, decision.outcome() != Outcome.REFUSED);
+            Permit currentPermit = decision.replayed() && decision.permit() != null
+                    ? session.getPermit(decision.permit().id()).join()
+                    : decision.permit();
+            int decisionCode = printResult(
+                    decision,
+                    value -> TextFormats.formatDecision(value, currentPermit),
+                    decision.outcome() != Outcome.REFUSED);
             if (decision.outcome() == Outcome.REFUSED
                     && decision.reasons().stream().allMatch(Reason::allowsOverride)) {
                 printHint("To override it: interlock override request " + decision.decisionId()

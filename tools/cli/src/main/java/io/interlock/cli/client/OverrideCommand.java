@@ -5,13 +5,15 @@ import io.interlock.cli.Subcommand;
 import io.interlock.client.Session;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.rules.Reason;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Lists, requests and approves overrides. */
+/** Lists, requests, approves and rejects overrides. */
 @AutoService(Subcommand.class)
-@Command(name = "override", description = "List, request or approve overrides of a refusal.")
+@Command(name = "override", description = "List, request, approve or reject overrides of a refusal.")
 public final class OverrideCommand extends ClientCommand {
     private static final Table<RuleOverride> OVERRIDES = new Table<RuleOverride>()
             .addColumn("OVERRIDE", RuleOverride::id)
@@ -33,6 +35,17 @@ public final class OverrideCommand extends ClientCommand {
     @Command(name = "request", description = "Request an override of a refused decision.")
     int requestOverride(@Parameters(paramLabel = "DECISION") String decisionId, @Mixin Justification justification) {
         return printRow(session -> session.requestOverride(decisionId, justification.text), OVERRIDES);
+    }
+
+    @Command(
+            name = "reject",
+            aliases = "withdraw",
+            description = "End an unused override: your own, or another user's.")
+    int cancelOverride(
+            @Parameters(paramLabel = "OVERRIDE") String overrideId,
+            @Option(names = "--reason", paramLabel = "TEXT", description = "Shown to the requester.") @Nullable
+                    String reason) {
+        return printRow(session -> session.cancelOverride(overrideId, reason), OVERRIDES);
     }
 
     @Command(name = "approve", description = "Approve another user's override, for use with 'submit --override'.")

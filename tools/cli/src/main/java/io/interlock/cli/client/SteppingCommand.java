@@ -64,7 +64,7 @@ abstract class SteppingCommand extends ClientCommand {
             return printResult(
                     new ExecutedStep(number, decision, null),
                     result -> Stream.concat(
-                            Stream.of("Stopped at step " + number + "."), TextFormats.formatDecision(decision)),
+                            Stream.of("Stopped at step " + number + "."), TextFormats.formatDecision(decision, null)),
                     false);
         }
         Permit permit = session.awaitFieldResult(decision.permit().id()).join();

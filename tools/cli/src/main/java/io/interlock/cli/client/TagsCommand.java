@@ -25,7 +25,7 @@ public final class TagsCommand extends ClientCommand {
             .addColumn("KIND", Tag::kind)
             .addColumn(
                     "ON",
-                    tag -> Stream.of(tag.device(), tag.node(), tag.line())
+                    tag -> Stream.of(tag.device(), tag.transformer(), tag.node(), tag.line())
                             .filter(Objects::nonNull)
                             .toList())
             .addColumn("OWNERS", tag -> tag.owners().isEmpty() ? "(removed)" : tag.owners())
@@ -45,6 +45,13 @@ public final class TagsCommand extends ClientCommand {
                     String line,
             @Option(names = "--node", paramLabel = "ID", description = "The node, instead of a line.") @Nullable
                     String node,
+            @Option(
+                            names = "--transformer",
+                            paramLabel = "ID",
+                            description =
+                                    "The transformer, instead of a line. For PORTABLE_EARTH, --node selects its winding.")
+                    @Nullable
+                    String transformer,
             @Option(names = "--note", required = true, paramLabel = "TEXT", description = "The purpose.") String note,
             @Option(
                             names = "--already-applied",
@@ -53,7 +60,7 @@ public final class TagsCommand extends ClientCommand {
                     boolean alreadyApplied) {
         return printRow(
                 session -> session.addTag(new Request.AddTag(
-                        UUID.randomUUID().toString(), kind, device, node, line, note, alreadyApplied)),
+                        UUID.randomUUID().toString(), kind, device, node, line, note, alreadyApplied, transformer)),
                 TAGS);
     }
 

@@ -2,14 +2,15 @@ package io.interlock.cli.client;
 
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Decision;
-import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.topology.Certainty;
 import io.interlock.core.topology.SectionColor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The text forms that several commands print. */
 final class TextFormats {
@@ -23,7 +24,7 @@ final class TextFormats {
 
     private TextFormats() {}
 
-    static Stream<String> formatDecision(Decision decision) {
+    static Stream<String> formatDecision(Decision decision, @Nullable Permit currentPermit) {
         String headline = "%s: %s %s (decision %s at version %d%s)"
                 .formatted(
                         decision.outcome(),
@@ -32,10 +33,13 @@ final class TextFormats {
                         decision.decisionId(),
                         decision.networkVersion(),
                         decision.replayed() ? ", replayed" : "");
-        Stream<String> permitLine = Stream.ofNullable(decision.permit())
-                .map(permit -> decision.outcome() == Outcome.PERMITTED
-                        ? "Permit %s must be dispatched within %d s.".formatted(permit.id(), Permit.LIFETIME_MS / 1000)
-                        : "Permit %s is %s.".formatted(permit.id(), permit.state()));
+        Stream<String> permitLine = Stream.ofNullable(currentPermit)
+                .map(permit -> permit.state() == PermitState.ISSUED
+                        ? "Permit %s must be dispatched within %d s of its issue."
+                                .formatted(permit.id(), Permit.LIFETIME_MS / 1000)
+                        : "Permit %s is %s. %s"
+                                .formatted(permit.id(), permit.state(), permit.detail())
+                                .strip());
         Stream<String> basisLine = Stream.ofNullable(decision.basis()).map(basis -> "  " + basis.summary());
         return Stream.concat(
                 formatVerdict(headline, decision.reasons(), decision.notes()), Stream.concat(basisLine, permitLine));

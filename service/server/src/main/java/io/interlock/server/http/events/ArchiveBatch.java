@@ -46,14 +46,21 @@ record ArchiveBatch(List<EncodedEvent> events, long lastVersion) {
             for (Resource resource : entry.listResources()) {
                 EventType type = EventType.findFor(resource);
                 if (type != null) {
-                    events.add(new EncodedEvent(
-                            type, type.encodeEvent(new Event(entry.networkVersion(), entry.wallTimeMs(), resource))));
-                    encodedBytes += events.getLast().bytes().length();
+                    addEvent(type, entry, resource);
+                }
+                if (EventType.isNotice(entry, resource)) {
+                    addEvent(EventType.NOTICE, entry, resource);
                 }
             }
             lastVersion = stored.networkVersion();
             storedBytes += stored.payload().length;
             return Math.max(storedBytes, encodedBytes) < MAX_BYTES;
+        }
+
+        private void addEvent(EventType type, ArchiveEntry entry, Resource resource) {
+            Buffer bytes = type.encodeEvent(new Event(entry.networkVersion(), entry.wallTimeMs(), resource));
+            events.add(new EncodedEvent(type, bytes));
+            encodedBytes += bytes.length();
         }
     }
 }

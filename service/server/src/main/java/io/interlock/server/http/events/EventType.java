@@ -1,11 +1,15 @@
 package io.interlock.server.http.events;
 
+import io.interlock.archive.ArchiveEntry;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.Observation;
+import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.StationCommissioning;
@@ -36,6 +40,8 @@ enum EventType {
     LINK,
     OVERVIEW,
     STATION,
+    /** The few logged events that a console must show on every page. */
+    NOTICE,
     HEARTBEAT;
 
     static Set<EventType> getDefaults() {
@@ -62,6 +68,20 @@ enum EventType {
             case Alarm alarm -> ALARM;
             case AdminChange change -> CHANGE;
             default -> null;
+        };
+    }
+
+    /** Returns whether {@code resource}, which {@code entry} changed, is also published as a {@link #NOTICE}. */
+    static boolean isNotice(ArchiveEntry entry, Resource resource) {
+        return switch (resource) {
+            case Decision decision ->
+                decision.outcome() == Outcome.REFUSED
+                        && entry.receipt() != null
+                        && entry.receipt().submission().request() instanceof Request.ProxyCommand;
+            case Permit permit ->
+                !EnumSet.of(PermitState.ISSUED, PermitState.DISPATCHED, PermitState.COMPLETED)
+                        .contains(permit.state());
+            default -> resource instanceof RuleOverride || resource instanceof AdminChange;
         };
     }
 

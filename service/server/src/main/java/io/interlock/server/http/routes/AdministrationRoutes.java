@@ -6,6 +6,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.ChangePage;
 import io.interlock.core.api.GridSettings;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
@@ -13,12 +14,14 @@ import io.interlock.core.api.Role;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.User;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.state.InterlockState;
 import io.interlock.server.http.routing.Route;
 import io.interlock.server.http.routing.Route.Access;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Users, tokens, rule modes and the changes that need two administrators. */
 final class AdministrationRoutes {
@@ -51,6 +54,18 @@ final class AdministrationRoutes {
                         .replyWithList(
                                 AdminChange.class,
                                 exchange -> context.readState(exchange, InterlockState::getProposedChanges)),
+                Route.define(GET, "/v1/change-history", "List the ended changes, with who proposed and decided each")
+                        .addQueryParameter("cursor", "The nextCursor of the previous page.")
+                        .replyWith(
+                                ChangePage.class,
+                                exchange -> context.readArchive(
+                                        exchange,
+                                        archive -> archive.listEndedChanges(exchange.findParameter("cursor")))),
+                Route.define(GET, "/v1/rule-defaults", "Get the default mode of every configurable rule")
+                        .replyWith(
+                                RuleModes.class,
+                                exchange -> completedFuture(RuleModes.of(ReasonCode.RULES.stream()
+                                        .collect(Collectors.toMap(rule -> rule, ReasonCode::getDefaultMode))))),
                 Route.define(GET, "/v1/rules", "Get the configured rule modes; other rules have their default")
                         .replyWith(
                                 RuleModes.class, exchange -> context.readState(exchange, InterlockState::getRuleModes)),

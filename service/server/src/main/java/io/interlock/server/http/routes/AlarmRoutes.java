@@ -6,13 +6,11 @@ import static io.vertx.core.http.HttpMethod.POST;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.AlarmList;
-import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The alarm list. */
@@ -23,17 +21,11 @@ final class AlarmRoutes {
         return List.of(
                 Route.define(GET, "/v1/alarms", "List the active alarms, by code and station")
                         .addQueryParameter("code", "An alarm code.")
-                        .addQueryParameter("station", "A station id.")
+                        .addQueryParameter("station", NameFilters.STATION_HELP)
                         .replyWithList(Alarm.class, exchange -> listAlarms(context, exchange)),
                 Route.define(GET, "/v1/alarms/{alarmId}", "Get an active or ended alarm")
-                        .replyWith(Alarm.class, exchange -> {
-                            String id = exchange.getParameter("alarmId");
-                            return context.service()
-                                    .queryArchive(
-                                            exchange.getUser().name(),
-                                            archive -> Optional.ofNullable(archive.findResource(Alarm.class, id))
-                                                    .orElseThrow(() -> RejectedException.createNotFound("alarm", id)));
-                        }),
+                        .replyWith(
+                                Alarm.class, exchange -> context.readArchivedResource(exchange, "alarm", Alarm.class)),
                 context.defineLoggedRequest(
                         Route.define(POST, "/v1/alarms/{alarmId}/acknowledge", "Acknowledge an alarm"),
                         Request.AcknowledgeAlarm.class,
@@ -53,15 +45,11 @@ final class AlarmRoutes {
 
     private static CompletableFuture<Content> listAlarms(RouteContext context, Exchange exchange) {
         AlarmCode code = exchange.parseEnumParameter("code", AlarmCode.class);
-        String station = exchange.findParameter("station");
-        return context.readState(exchange, state -> {
-            if (station != null) {
-                state.requireStation(station);
-            }
-            return state.getAlarms().stream()
-                    .filter(alarm -> (code == null || alarm.code() == code)
-                            && (station == null || alarm.station().equals(station)))
-                    .toList();
-        });
+        return context.readFilteredState(
+                exchange,
+                (state, filters) -> state.getAlarms().stream()
+                        .filter(alarm -> (code == null || alarm.code() == code)
+                                && (filters.station() == null || alarm.station().equals(filters.station())))
+                        .toList());
     }
 }

@@ -51,9 +51,14 @@ final class CommandRoutes {
                             return context.readState(exchange, state -> state.previewCommand(request));
                         }),
                 Route.define(GET, "/v1/permits", "List the issued, dispatched and in-doubt permits")
+                        .addQueryParameter("device", NameFilters.DEVICE_HELP)
                         .replyWithList(
                                 Permit.class,
-                                exchange -> context.readState(exchange, InterlockState::getOutstandingPermits)),
+                                exchange -> context.readFilteredState(
+                                        exchange,
+                                        (state, filters) -> state.getOutstandingPermits().stream()
+                                                .filter(permit -> filters.matchesDevice(permit.device()))
+                                                .toList())),
                 Route.define(GET, "/v1/permits/{permitId}", "Get an outstanding or ended permit")
                         .replyWith(Permit.class, exchange -> {
                             String id = exchange.getParameter("permitId");
@@ -74,10 +79,26 @@ final class CommandRoutes {
                         Route.define(POST, "/v1/overrides/{overrideId}/approve", "Approve another user's override"),
                         Request.ApproveOverride.class,
                         RuleOverride.class),
+                context.defineLoggedRequest(
+                        Route.define(
+                                DELETE,
+                                "/v1/overrides/{overrideId}",
+                                "Withdraw your override, or reject another user's"),
+                        Request.CancelOverride.class,
+                        RuleOverride.class),
+                Route.define(GET, "/v1/overrides/{overrideId}", "Get an open or ended override")
+                        .replyWith(
+                                RuleOverride.class,
+                                exchange -> context.readArchivedResource(exchange, "override", RuleOverride.class)),
                 Route.define(GET, "/v1/overrides", "List the requested and approved overrides")
+                        .addQueryParameter("device", NameFilters.DEVICE_HELP)
                         .replyWithList(
                                 RuleOverride.class,
-                                exchange -> context.readState(exchange, InterlockState::getOverrides)));
+                                exchange -> context.readFilteredState(
+                                        exchange,
+                                        (state, filters) -> state.getOverrides().stream()
+                                                .filter(override -> filters.matchesDevice(override.device()))
+                                                .toList())));
     }
 
     static List<Route> createTagRoutes(RouteContext context) {

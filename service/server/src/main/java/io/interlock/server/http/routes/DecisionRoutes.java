@@ -47,9 +47,9 @@ final class DecisionRoutes {
     private static Route.Builder addFilters(Route.Builder route) {
         return route.addQueryParameter("from", "The inclusive start, as an RFC 3339 time.")
                 .addQueryParameter("to", "The exclusive end, as an RFC 3339 time.")
-                .addQueryParameter("user", "A user name.")
-                .addQueryParameter("station", "A station id.")
-                .addQueryParameter("device", "A switch id.")
+                .addQueryParameter("user", "A user name, in any letter case.")
+                .addQueryParameter("station", NameFilters.STATION_HELP)
+                .addQueryParameter("device", NameFilters.DEVICE_HELP)
                 .addQueryParameter("outcome", "PERMITTED, DISPATCHED or REFUSED.");
     }
 
@@ -62,33 +62,35 @@ final class DecisionRoutes {
 
     private CompletableFuture<Content> searchDecisions(Exchange exchange) {
         Integer limit = exchange.parseParameter("limit", "an integer", Integer::valueOf);
-        DecisionQuery query = parseQuery(exchange, requireNonNullElse(limit, DEFAULT_LIMIT));
-        return context.readArchive(exchange, archive -> archive.searchDecisions(query));
+        return parseQuery(exchange, requireNonNullElse(limit, DEFAULT_LIMIT))
+                .thenCompose(query -> context.readArchive(exchange, archive -> archive.searchDecisions(query)));
     }
 
     private CompletableFuture<?> exportDecisions(Exchange exchange) {
-        DecisionQuery query = parseQuery(exchange, DecisionQuery.MAX_LIMIT);
         DecisionExport format =
                 requireNonNullElse(exchange.parseEnumParameter("format", DecisionExport.class), DecisionExport.JSONL);
         String mediaType = format == DecisionExport.CSV ? ApiHeaders.CSV : JSON_LINES;
-        return context.downloads()
-                .streamResponse(
-                        exchange,
-                        mediaType,
-                        () -> context.service().queryArchive(exchange.getUser().name(), archive -> archive),
-                        (archive, output) -> format.writeDecisions(archive, query, output));
+        return parseQuery(exchange, DecisionQuery.MAX_LIMIT)
+                .thenCompose(query -> context.downloads()
+                        .streamResponse(
+                                exchange,
+                                mediaType,
+                                () -> context.service()
+                                        .queryArchive(exchange.getUser().name(), archive -> archive),
+                                (archive, output) -> format.writeDecisions(archive, query, output)));
     }
 
-    private static DecisionQuery parseQuery(Exchange exchange, int limit) {
-        return new DecisionQuery(
-                parseTimeMs(exchange, "from"),
-                parseTimeMs(exchange, "to"),
-                exchange.findParameter("user"),
-                exchange.findParameter("station"),
-                exchange.findParameter("device"),
-                exchange.parseEnumParameter("outcome", Outcome.class),
-                limit,
-                exchange.findParameter("cursor"));
+    private CompletableFuture<DecisionQuery> parseQuery(Exchange exchange, int limit) {
+        return NameFilters.resolveParameters(context, exchange)
+                .thenApply(filters -> new DecisionQuery(
+                        parseTimeMs(exchange, "from"),
+                        parseTimeMs(exchange, "to"),
+                        filters.user(),
+                        filters.station(),
+                        filters.device(),
+                        exchange.parseEnumParameter("outcome", Outcome.class),
+                        limit,
+                        exchange.findParameter("cursor")));
     }
 
     private static @Nullable Long parseTimeMs(Exchange exchange, String name) {

@@ -19,6 +19,7 @@ import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The position history, and the results of shadow mode. */
 final class MovementRoutes {
@@ -31,9 +32,10 @@ final class MovementRoutes {
                 addScope(Route.define(GET, "/v1/movements", "Search the movements of switches, newest first"))
                         .addQueryParameter("cause", "PERMIT, RELAYED_COMMAND or UNCOMMANDED.")
                         .replyWith(MovementPage.class, exchange -> {
-                            SwitchEventQuery query = parseQuery(exchange);
                             Movement.Cause cause = exchange.parseEnumParameter("cause", Movement.Cause.class);
-                            return context.readArchive(exchange, archive -> archive.searchMovements(query, cause));
+                            return parseQuery(context, exchange)
+                                    .thenCompose(query -> context.readArchive(
+                                            exchange, archive -> archive.searchMovements(query, cause)));
                         }),
                 addScope(Route.define(
                                 GET,
@@ -41,9 +43,10 @@ final class MovementRoutes {
                                 "Search the verdicts on movements in shadow mode, newest first"))
                         .addQueryParameter("outcome", "PERMITTED or REFUSED.")
                         .replyWith(ObservationPage.class, exchange -> {
-                            SwitchEventQuery query = parseQuery(exchange);
                             Outcome outcome = exchange.parseEnumParameter("outcome", Outcome.class);
-                            return context.readArchive(exchange, archive -> archive.searchObservations(query, outcome));
+                            return parseQuery(context, exchange)
+                                    .thenCompose(query -> context.readArchive(
+                                            exchange, archive -> archive.searchObservations(query, outcome)));
                         }),
                 Route.define(
                                 GET,
@@ -66,20 +69,21 @@ final class MovementRoutes {
     }
 
     private static Route.Builder addScope(Route.Builder route) {
-        return route.addQueryParameter("station", "A station id.")
-                .addQueryParameter("device", "A switch id.")
+        return route.addQueryParameter("station", NameFilters.STATION_HELP)
+                .addQueryParameter("device", NameFilters.DEVICE_HELP)
                 .addQueryParameter(
                         "limit",
                         "The page size: 1 to %d, default %d.".formatted(DecisionQuery.MAX_LIMIT, DEFAULT_LIMIT))
                 .addQueryParameter("cursor", "The nextCursor of the previous page.");
     }
 
-    private static SwitchEventQuery parseQuery(Exchange exchange) {
+    private static CompletableFuture<SwitchEventQuery> parseQuery(RouteContext context, Exchange exchange) {
         Integer limit = exchange.parseParameter("limit", "an integer", Integer::valueOf);
-        return new SwitchEventQuery(
-                exchange.findParameter("station"),
-                exchange.findParameter("device"),
-                requireNonNullElse(limit, DEFAULT_LIMIT),
-                exchange.findParameter("cursor"));
+        return NameFilters.resolveParameters(context, exchange)
+                .thenApply(filters -> new SwitchEventQuery(
+                        filters.station(),
+                        filters.device(),
+                        requireNonNullElse(limit, DEFAULT_LIMIT),
+                        exchange.findParameter("cursor")));
     }
 }

@@ -4,6 +4,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import io.interlock.console.view.ElementResolver;
 import io.interlock.console.view.GridView;
 import io.interlock.core.api.OpenSwitchList;
 import io.interlock.core.api.Request;
@@ -75,11 +76,11 @@ final class PlanRoutes {
                         QueryClass.STUDY,
                         RemedyPlanner::findRemedy),
                 Route.define(GET, "/v1/open-switches", "List the tripped and switched-off devices, with their releases")
-                        .addQueryParameter("station", "A station id.")
+                        .addQueryParameter("station", NameFilters.STATION_HELP)
                         .replyWith(
                                 OpenSwitchList.class,
-                                exchange -> context.readState(
-                                        exchange, state -> listOpenSwitches(state, exchange.findParameter("station")))),
+                                exchange -> context.readFilteredState(
+                                        exchange, (state, filters) -> listOpenSwitches(state, filters.station()))),
                 context.defineLoggedRequest(
                         Route.define(
                                 POST,
@@ -114,7 +115,10 @@ final class PlanRoutes {
                                                 exchange.body().getBytes()),
                                         context.workers())
                                 .thenCompose(schedule -> context.readState(
-                                        exchange, QueryClass.STUDY, state -> study.apply(state, schedule))));
+                                        exchange,
+                                        QueryClass.STUDY,
+                                        state -> study.apply(
+                                                state, ElementResolver.resolveDevices(state.getModel(), schedule)))));
     }
 
     private <R, T> Route defineJsonRoute(

@@ -1,6 +1,7 @@
 package io.interlock.server.http.routes;
 
 import io.interlock.archive.Archive;
+import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
@@ -11,9 +12,11 @@ import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** What the routes share: the replica, worker threads for parsing and encoding, and the ways to read and write state. */
@@ -48,6 +51,20 @@ record RouteContext(ReplicaService service, Executor workers, Downloads download
 
     CompletableFuture<Content> readState(Exchange exchange, QueryClass queryClass, Function<InterlockState, ?> query) {
         return service.queryStateCopy(exchange.getUser().name(), queryClass, query.andThen(Content::encodeJson));
+    }
+
+    CompletableFuture<Content> readFilteredState(Exchange exchange, BiFunction<InterlockState, NameFilters, ?> query) {
+        return NameFilters.resolveParameters(this, exchange)
+                .thenCompose(filters -> readState(exchange, state -> query.apply(state, filters)));
+    }
+
+    /** Returns the last value of the resource in the path parameter {@code name + "Id"}, even if it has ended. */
+    CompletableFuture<Content> readArchivedResource(Exchange exchange, String name, Class<? extends Resource> type) {
+        String id = exchange.getParameter(name + "Id");
+        return readArchive(
+                exchange,
+                archive -> Optional.ofNullable(archive.findResource(type, id))
+                        .orElseThrow(() -> RejectedException.createNotFound(name, id)));
     }
 
     CompletableFuture<Content> readArchive(Exchange exchange, Function<Archive, ?> query) {

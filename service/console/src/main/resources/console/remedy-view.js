@@ -1,0 +1,35 @@
+// The steps and other actions that would clear the refusal of a CommandFlow.
+
+import { createButton, createElement, createLongList } from "./dom.js";
+
+function createSteps({ plan, clearsRefusal }) {
+  const createStep = (step, index) => [
+    `${index + 1}. ${step.action} ${step.device}`,
+    plan.overrides.some((override) => override.step === index + 1) &&
+      createElement("small", {}, " (needs an override)"),
+  ];
+  return [
+    !clearsRefusal && createElement("p", {}, "The command stays refused. These steps have its effect further out:"),
+    createLongList(plan.steps.map(createStep)),
+    plan.notes.map((note) => createElement("p", { class: "muted" }, note)),
+  ];
+}
+
+export function createRemedy(flow) {
+  const { remedy } = flow;
+  if (!remedy) {
+    return createElement(
+      "div",
+      { class: "actions" },
+      createButton("What would clear this?", () => flow.loadRemedy()),
+    );
+  }
+  return createElement(
+    "div",
+    { class: "remedy" },
+    createElement("h3", {}, "What would clear this"),
+    remedy.reasons.length === 0 && createElement("p", {}, "A new request would now be permitted."),
+    remedy.plan && createSteps(remedy),
+    remedy.advice.map((note) => createElement("p", {}, note.message)),
+  );
+}

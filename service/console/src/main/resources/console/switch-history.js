@@ -1,0 +1,69 @@
+// The latest commands and movements of one switch.
+
+import { getResource } from "./api.js";
+import { createBadge, createElement, formatTime } from "./dom.js";
+
+const ITEM_COUNT = 4;
+
+/** Returns the decisions of `page`, each with the `currentPermit` that it issued or dispatched. */
+export function listDecisions(page) {
+  return page.decisions.map((decision) => ({ ...decision, currentPermit: page.currentPermits[decision.permitId] }));
+}
+
+export function describeMovementCause({ cause, user, omittedCount }) {
+  const text = { PERMIT: `by ${user}`, RELAYED_COMMAND: "by the SCADA, unchecked", UNCOMMANDED: "without a command" }[
+    cause
+  ];
+  return omittedCount > 0 ? `${text}, after ${omittedCount} movements that were not archived` : text;
+}
+
+export async function loadSwitchHistory(device) {
+  const query = new URLSearchParams({ device, limit: ITEM_COUNT });
+  const [page, { movements }] = await Promise.all([
+    getResource(`/v1/decisions?${query}`),
+    getResource(`/v1/movements?${query}`),
+  ]);
+  const isLatestOfPermit = ({ permitId }, index, all) =>
+    !permitId || all.findIndex((other) => other.permitId === permitId) === index;
+  return { device, decisions: listDecisions(page).filter(isLatestOfPermit), movements };
+}
+
+function createSection(title, filters, records, describeRecord) {
+  return (
+    records.length > 0 &&
+    createElement(
+      "section",
+      { class: "switch-history" },
+      createElement(
+        "h3",
+        {},
+        title,
+        createElement("a", { href: `#history?${new URLSearchParams(filters)}` }, "Show all"),
+      ),
+      records.map((record) =>
+        createElement(
+          "p",
+          {},
+          createElement("time", { class: "muted" }, formatTime(record.wallTimeMs)),
+          describeRecord(record),
+        ),
+      ),
+    )
+  );
+}
+
+export function createSwitchHistory({ device, decisions, movements }) {
+  return [
+    createSection("Latest commands", { device }, decisions, ({ action, user, outcome, currentPermit }) => [
+      `${action} by ${user} `,
+      createBadge(currentPermit?.state ?? outcome),
+      currentPermit && ` ${currentPermit.detail}`,
+    ]),
+    createSection(
+      "Position history",
+      { tab: "Movements", device },
+      movements,
+      (movement) => `${movement.action === "OPEN" ? "Opened" : "Closed"} ${describeMovementCause(movement)}`,
+    ),
+  ];
+}

@@ -1,0 +1,84 @@
+// Issues and revokes tokens. A secret is generated in the browser, which sends only its hash.
+
+import { encodePath, getResource, submitRequest } from "./api.js";
+import { createActions, findLocalTokenObstacle } from "./authority.js";
+import { proposeChange } from "./change-dialog.js";
+import { createConfirmedButton, openDialog } from "./dialog.js";
+import { createButton, createElement } from "./dom.js";
+import { createLiveTable } from "./live-table.js";
+
+const SECRET_BYTE_COUNT = 32;
+const LABEL_FIELD = { name: "label", label: "Label", required: true };
+
+function formatHex(bytes) {
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+/** Called once for each dialog, so that a retry registers the same secret. */
+async function generateSecret() {
+  const text = formatHex(crypto.getRandomValues(new Uint8Array(SECRET_BYTE_COUNT)));
+  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
+  return { text, hash: formatHex(new Uint8Array(digest)) };
+}
+
+function showSecret(title, secret, instruction) {
+  const content = [
+    createElement("p", {}, `It is shown only now. ${instruction}`),
+    createElement("code", { class: "secret" }, secret.text),
+  ];
+  openDialog(title, content, "Done", () => {});
+}
+
+function showShare(ordinal, userName, secret) {
+  showSecret(
+    `${ordinal} share of the token`,
+    secret,
+    `Give it to ${userName}, who signs in with both administrators' shares as FIRST~SECOND.`,
+  );
+}
+
+export async function proposeToken(userName) {
+  const secret = await generateSecret();
+  proposeChange(
+    `Issue a token for ${userName}`,
+    [LABEL_FIELD],
+    ({ label }) => ({ type: "issueToken", user: userName, label, tokenShareHash: secret.hash }),
+    () => showShare("First", userName, secret),
+  );
+}
+
+export async function approveToken(change, subject) {
+  const secret = await generateSecret();
+  openDialog(`Approve: ${subject}`, [], "Approve", async () => {
+    await submitRequest("POST", encodePath`/v1/changes/${change.id}/approve`, { tokenShareHash: secret.hash });
+    showShare("Second", change.action.user, secret);
+  });
+}
+
+async function createOwnToken() {
+  const secret = await generateSecret();
+  openDialog("Create another token of your own", [LABEL_FIELD], "Create", async ({ label }) => {
+    await submitRequest("POST", "/v1/tokens", { label, tokenHash: secret.hash });
+    showSecret("Your new token", secret, "Store it safely.");
+  });
+}
+
+function createRevokeActions(token) {
+  const revokeToken = () => submitRequest("DELETE", encodePath`/v1/tokens/${token.id}`);
+  return createActions(
+    findLocalTokenObstacle(),
+    createConfirmedButton("Revoke", `token '${token.label}' of ${token.user}`, revokeToken),
+  );
+}
+
+export function createTokenTable() {
+  const columns = {
+    User: (token) => token.user,
+    Label: (token) => token.label,
+    Id: (token) => token.id,
+    "": createRevokeActions,
+  };
+  return createLiveTable("Tokens", columns, () => getResource("/v1/tokens"), {
+    actions: createActions(findLocalTokenObstacle(), createButton("Create own token…", createOwnToken)),
+  });
+}

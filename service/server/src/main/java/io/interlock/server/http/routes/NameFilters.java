@@ -1,0 +1,106 @@
+package io.interlock.server.http.routes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.interlock.archive.Archive;
+import io.interlock.console.view.ElementResolver;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.User;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.http.SearchHit;
+import io.interlock.protocol.http.SearchHit.Kind;
+import io.interlock.replica.QueryClass;
+import io.interlock.server.http.routing.Exchange;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The query parameters station, device and user, resolved to ids. A value that neither the state nor the archive knows is
+ * rejected, so that a typing error does not look like an empty result.
+ */
+record NameFilters(
+        @Nullable String station,
+        @Nullable String device,
+        @Nullable String user) {
+    static final String STATION_HELP = "A station's id or name, in any letter case.";
+    static final String DEVICE_HELP = "A switch's id or name, in any letter case.";
+
+    static CompletableFuture<NameFilters> resolveParameters(RouteContext context, Exchange exchange) {
+        if (Stream.of("station", "device", "user").noneMatch(exchange.parameters()::containsKey)) {
+            return completedFuture(new NameFilters(null, null, null));
+        }
+        String reader = exchange.getUser().name();
+        Resolution resolution = new Resolution(exchange, new TreeMap<>());
+        return context.service()
+                .queryStateCopy(reader, QueryClass.INTERACTIVE, resolution::resolveInState)
+                .thenCompose(filters -> resolution.unresolvedValues().isEmpty()
+                        ? completedFuture(filters)
+                        : context.service().queryArchive(reader, archive -> {
+                            resolution.requireInArchive(archive);
+                            return filters;
+                        }));
+    }
+
+    boolean matchesDevice(String otherDevice) {
+        return device == null || device.equals(otherDevice);
+    }
+
+    private record Resolution(Exchange exchange, Map<String, String> unresolvedValues) {
+        NameFilters resolveInState(InterlockState state) {
+            String station = resolveParameter("station", text -> findElementId(state, Kind.STATION, text, null));
+            return new NameFilters(
+                    station,
+                    resolveParameter("device", text -> findElementId(state, Kind.SWITCH, text, station)),
+                    resolveParameter("user", text -> findUserName(state, text)));
+        }
+
+        /** Equipment that a model update has removed keeps its history. */
+        void requireInArchive(Archive archive) {
+            unresolvedValues.forEach((parameter, value) -> {
+                if (!archive.hasSwitchingRecords(value)) {
+                    throw RejectedException.createNotFound(parameter, value.strip());
+                }
+            });
+        }
+
+        private @Nullable String resolveParameter(String parameter, Function<String, @Nullable String> resolver) {
+            String text = exchange.findParameter(parameter);
+            String id = text == null ? null : resolver.apply(text);
+            if (text != null && id == null) {
+                unresolvedValues.put(parameter, text);
+                return text;
+            }
+            return id;
+        }
+
+        private static @Nullable String findElementId(
+                InterlockState state, Kind kind, String text, @Nullable String station) {
+            IdIndex ids = kind == Kind.STATION
+                    ? state.getModel().getStations()
+                    : state.getModel().getPoints();
+            if (ids.findIndex(text) != IdIndex.ABSENT) {
+                return text;
+            }
+            SearchHit element = ElementResolver.findElements(state.getModel(), Set.of(kind), Set.of(text), station)
+                    .get(text);
+            return element == null ? null : element.id();
+        }
+
+        private static @Nullable String findUserName(InterlockState state, String text) {
+            String key = ElementResolver.normalizeName(text);
+            return state.findUser(text) != null
+                    ? text
+                    : state.getUsers().stream()
+                            .map(User::name)
+                            .filter(name -> ElementResolver.normalizeName(name).equals(key))
+                            .findFirst()
+                            .orElse(null);
+        }
+    }
+}

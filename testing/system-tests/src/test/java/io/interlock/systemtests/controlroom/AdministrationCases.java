@@ -1,0 +1,106 @@
+package io.interlock.systemtests.controlroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Tokens;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+
+/** Users, tokens and rule modes, and what each role is offered. */
+abstract class AdministrationCases extends AbstractConsoleCases {
+    @Test
+    void createsAnOperatorWithAnAreaAndRevokesTheToken() {
+        switchUser("admin1");
+        browser.openPage("administration?tab=Users");
+        browser.clickButton("Create user…");
+        browser.typeText("[name=name]", "regional ");
+        browser.typeText("[name=area]", "FAIRCROFT \ns3");
+        browser.saveScreenshot("create-user");
+        browser.typeText("[name=justification]", "New area" + Keys.ENTER);
+        browser.waitForText(".notification", "Proposed");
+        approveChange("admin2");
+        browser.waitForText("tr:has([data-value=APPLIED])", "[S2, S3]; enabled)New areaadmin1applied by admin2");
+        browser.saveScreenshot("changes");
+
+        browser.clickButton("Users");
+        browser.clickRowButton("regional", "Issue token…");
+        browser.typeText("[name=label]", "desk");
+        browser.typeText("[name=justification]", "First token" + Keys.ENTER);
+        String firstShare = readSecret();
+        approveChange("admin1");
+        String token = Tokens.joinShares(firstShare, readSecret());
+
+        try (Browser regional = new Browser()) {
+            regional.signIn(cluster.getUrl("r2"), token);
+            regional.searchElement("S2.132.L2.Q0");
+            regional.waitForElement("aside .primary:enabled");
+            regional.searchElement("S1.132.L2.Q0");
+            regional.waitForText("aside .primary:disabled ~ .obstacle", "Your area does not include " + MARKUP);
+
+            browser.clickButton("Tokens");
+            browser.clickRowButton("regional", "Revoke…");
+            browser.clickButton("Revoke");
+            regional.waitForText(".sign-in", "your token was revoked");
+        }
+    }
+
+    @Test
+    void setsARuleModeForANamedSwitch() {
+        browser.openPage("administration?tab=Rules");
+        browser.waitForText("button:disabled ~ .obstacle", "Needs the administrator role.");
+        switchUser("admin1");
+        browser.clickButton("Set a mode…");
+        browser.clickElement("option[value=EARTH_SPREAD]");
+        browser.clickElement("option[value=DO_NOT_CHECK]");
+        browser.typeText("[name=scope]", "breaker 132-l2-q0 at Faircroft ");
+        browser.typeText("[name=justification]", "Trial" + Keys.ENTER);
+        browser.waitForText(".notification", "Proposed");
+        approveChange("admin2");
+        browser.clickButton("Rules");
+        browser.waitForText("tbody", "earth spreaddo not checkdevice S2.132.L2.Q0");
+        browser.saveScreenshot("rules");
+
+        browser.searchElement("S2.132.BB1");
+        browser.waitForText("aside", "busbar at Faircroft");
+        browser.waitForText("button:disabled ~ .obstacle", "Needs the operator role; you are administrator.");
+    }
+
+    @Test
+    void fitsTheHeaderInOneRow() {
+        browser.waitForText(".status", "stations fresh");
+        browser.executeScript("document.querySelector('.user').textContent = 'W'.repeat(80)");
+        assertThat(browser.hasHorizontalOverflow("header")).isFalse();
+        assertThat((Long) browser.executeScript("return document.querySelector('header').offsetHeight"))
+                .isLessThan(60);
+    }
+
+    @Test
+    void reachesEveryRowOfALongTable() {
+        browser.executeScript("""
+                return import('/console/live-table.js').then(({createLiveTable}) => {
+                  const table = createLiveTable('Rows', {Index: String}, () => [...Array(450).keys()], {isCurrentRow: row => row === 310});
+                  document.querySelector('main').replaceChildren(table.element);
+                  return table.reloadRows();
+                });
+                """);
+        browser.waitForText("tr.current", "310");
+        browser.clickButton("Next");
+        browser.waitForText("main h2", "401–450 of 450");
+        browser.clickButton("Show all");
+        assertThat(browser.countElements("tbody tr")).isEqualTo(450);
+    }
+
+    private void approveChange(String administrator) {
+        switchUser(administrator);
+        browser.clickButton("Changes");
+        browser.clickButton("Approve…");
+        browser.clickButton("Approve");
+    }
+
+    private String readSecret() {
+        browser.waitForElement(".secret");
+        String secret = (String) browser.executeScript("return document.querySelector('.secret').textContent");
+        browser.clickButton("Done");
+        return secret;
+    }
+}
