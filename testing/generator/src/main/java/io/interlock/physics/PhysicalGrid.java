@@ -19,13 +19,13 @@ public final class PhysicalGrid {
     private final Wiring wiring;
     private final boolean[] isClosed;
     private final boolean[] isLive;
-    private final Traversal traversal;
-    private final Traversal oppositeTraversal;
+    private final ConductorSearch traversal;
+    private final ConductorSearch oppositeTraversal;
 
     public PhysicalGrid(ModelDefinition model, IntPredicate isInitiallyClosed) {
         wiring = new Wiring(model);
-        traversal = new Traversal(wiring);
-        oppositeTraversal = new Traversal(wiring);
+        traversal = new ConductorSearch(wiring);
+        oppositeTraversal = new ConductorSearch(wiring);
         isLive = new boolean[wiring.nodeCount];
         isClosed = new boolean[wiring.deviceKinds.length];
         for (int device = 0; device < isClosed.length; device++) {

@@ -1,7 +1,7 @@
 package io.interlock.modelimport;
 
+import io.interlock.modelimport.assembly.EquipmentRole;
 import io.interlock.modelimport.assembly.ImportWarning;
-import io.interlock.modelimport.assembly.Role;
 import io.interlock.modelimport.assembly.SourceNetwork;
 import java.util.List;
 
@@ -10,7 +10,7 @@ public record ImportReport(int format, String sourceFormat, List<Mapping> equipm
     private static final int FORMAT = 1;
 
     /** What the source's equipment {@code id} became, and the nodes that it is attached to. */
-    public record Mapping(String id, String sourceType, Role role, List<String> nodes) {}
+    public record Mapping(String id, String sourceType, EquipmentRole role, List<String> nodes) {}
 
     /** One assumption, with all elements that it applies to. */
     public record Warning(ImportWarning code, String message, List<String> elements) {}

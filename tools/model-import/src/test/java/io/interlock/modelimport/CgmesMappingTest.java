@@ -26,8 +26,8 @@ import io.interlock.core.rules.CommandEvaluator;
 import io.interlock.core.rules.ReadingAges;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.topology.TopologyState;
+import io.interlock.modelimport.assembly.EquipmentRole;
 import io.interlock.modelimport.assembly.ImportWarning;
-import io.interlock.modelimport.assembly.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -120,9 +120,9 @@ class CgmesMappingTest extends ImportTestBase {
         document.addSwitch("Disconnector", "Q9", true, "a2", "a3").addEquipment("Ground", "earth", "a2");
         var result = importDocuments();
         assertThat(getRoles(result))
-                .containsEntry("Q0", Role.BREAKER)
-                .containsEntry("Q9", Role.DISCONNECTOR)
-                .containsEntry("earth", Role.EARTHING_SWITCH);
+                .containsEntry("Q0", EquipmentRole.BREAKER)
+                .containsEntry("Q9", EquipmentRole.DISCONNECTOR)
+                .containsEntry("earth", EquipmentRole.EARTHING_SWITCH);
         assertThat(getWarnedIds(result, ImportWarning.DIRECT_EARTH)).containsExactly("earth");
     }
 
@@ -214,7 +214,7 @@ class CgmesMappingTest extends ImportTestBase {
 
     @ParameterizedTest
     @CsvSource({"ACLineSegment,LINE", "Breaker,BREAKER"})
-    void addsSourceWhereConductorLeavesModel(String className, Role expectedRole) {
+    void addsSourceWhereConductorLeavesModel(String className, EquipmentRole expectedRole) {
         document.addLineNode("x").addEquipment(className, "X", "a2", "x");
         var result = importDocuments();
         assertThat(getSourceNodes(result)).containsExactly("a1", "x");
@@ -240,7 +240,7 @@ class CgmesMappingTest extends ImportTestBase {
         secondDocument.addEquipment("ACLineSegment", "L2", "x", "b1");
         var result = importDocuments();
         assertThat(getSourceNodes(result)).containsExactly("a1");
-        assertThat(getRoles(result)).containsEntry("neighbor", Role.REPLACED_BY_NEIGHBOR);
+        assertThat(getRoles(result)).containsEntry("neighbor", EquipmentRole.REPLACED_BY_NEIGHBOR);
     }
 
     @ParameterizedTest
@@ -266,7 +266,7 @@ class CgmesMappingTest extends ImportTestBase {
         assertThat(result.model().getDefinition().sources())
                 .contains(new Source("C1", null, "a2", null), new Source("C2", null, "b1", null));
         assertThat(result.model().getDefinition().lines()).isEmpty();
-        assertThat(getRoles(result)).containsEntry("DC", Role.DC_LINK);
+        assertThat(getRoles(result)).containsEntry("DC", EquipmentRole.DC_LINK);
     }
 
     @Test
@@ -283,9 +283,9 @@ class CgmesMappingTest extends ImportTestBase {
                         formatReference("Measurement.Terminal", "Q0.t2"));
         var result = importDocuments();
         assertThat(getRoles(result))
-                .containsEntry("shunt", Role.SHUNT)
-                .containsEntry("motor", Role.LOAD)
-                .containsEntry("turbine", Role.SOURCE);
+                .containsEntry("shunt", EquipmentRole.SHUNT)
+                .containsEntry("motor", EquipmentRole.LOAD)
+                .containsEntry("turbine", EquipmentRole.SOURCE);
         assertThat(result.model().getDefinition().voltageSensors())
                 .containsExactly(new VoltageSensor("VT", null, "a2"));
     }

@@ -11,7 +11,7 @@ import com.powsybl.iidm.network.impl.NetworkFactoryImpl;
 import io.interlock.core.model.Position;
 import io.interlock.core.modelreview.ModelReview;
 import io.interlock.core.topology.Coloring;
-import io.interlock.modelimport.assembly.Role;
+import io.interlock.modelimport.assembly.EquipmentRole;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -63,7 +63,7 @@ class ConformityModelsTest extends ImportTestBase {
             referenceIslands
                     .computeIfAbsent(referenceIsland, unused -> new TreeSet<>())
                     .add(item.id());
-            if (item.role() == Role.SOURCE) {
+            if (item.role() == EquipmentRole.SOURCE) {
                 energizedReferenceIslands.add(referenceIsland);
             }
             int island = coloring.getIsland(getSection(result, item.nodes().getFirst()));

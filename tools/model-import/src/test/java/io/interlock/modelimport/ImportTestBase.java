@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Source;
 import io.interlock.core.model.ModelDefinition.Switch;
+import io.interlock.modelimport.assembly.EquipmentRole;
 import io.interlock.modelimport.assembly.ImportWarning;
-import io.interlock.modelimport.assembly.Role;
 import io.interlock.modelimport.overlay.OverlayFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +46,7 @@ abstract class ImportTestBase {
                 .toList();
     }
 
-    static Map<String, Role> getRoles(ModelImporter.Result result) {
+    static Map<String, EquipmentRole> getRoles(ModelImporter.Result result) {
         return result.report().equipment().stream()
                 .collect(Collectors.toMap(ImportReport.Mapping::id, ImportReport.Mapping::role));
     }

@@ -10,7 +10,7 @@ import io.interlock.protocol.codec.Json;
 import io.interlock.workload.SimulatorClient;
 import io.interlock.workload.bench.BenchSettings;
 import io.interlock.workload.bench.GapDetector;
-import io.interlock.workload.operator.Exchange;
+import io.interlock.workload.operator.TimedExchange;
 import io.interlock.workload.operator.Workload;
 import io.interlock.workload.operator.WorkloadSettings;
 import java.io.IOException;
@@ -83,7 +83,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
     @Nullable
     Integer leaderTimeoutMs;
 
-    private final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
+    private final Queue<TimedExchange> exchanges = new ConcurrentLinkedQueue<>();
     private long observationStartNs = System.nanoTime();
 
     public static void main(String[] arguments) {
@@ -210,7 +210,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
         if (exchanges.isEmpty()) {
             throw new IllegalStateException("no request was answered for " + duration.toSeconds() + " s");
         }
-        for (Exchange exchange; (exchange = exchanges.poll()) != null; ) {
+        for (TimedExchange exchange; (exchange = exchanges.poll()) != null; ) {
             gaps.recordExchange(exchange);
             slowestAnswerNs = Math.max(slowestAnswerNs, exchange.answerTimeNs() - exchange.scheduledTimeNs());
             failureCount += exchange.httpStatus() == 429 || exchange.httpStatus() >= 500 ? 1 : 0;

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.client.ServiceStatus;
 import io.interlock.faultharness.cluster.ProxiedCluster;
 import io.interlock.faultharness.cluster.ServiceProcess;
-import io.interlock.workload.operator.Exchange;
+import io.interlock.workload.operator.TimedExchange;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.Queue;
 import java.util.function.Predicate;
 
 /** Kills all replicas under load, and measures the recovery from the launch of the new processes. */
-record RestartTrials(ProxiedCluster cluster, ReplicaMonitor monitor, Queue<Exchange> exchanges) {
+record RestartTrials(ProxiedCluster cluster, ReplicaMonitor monitor, Queue<TimedExchange> exchanges) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final long TIMEOUT_SECONDS = 120;
 

@@ -4,7 +4,7 @@ import io.interlock.client.ClusterFile;
 import io.interlock.client.InterlockClient;
 import io.interlock.protocol.codec.Json;
 import io.interlock.workload.SimulatorClient;
-import io.interlock.workload.operator.Exchange;
+import io.interlock.workload.operator.TimedExchange;
 import io.interlock.workload.operator.Workload;
 import io.interlock.workload.operator.WorkloadSettings;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ public final class TimelineBenchmark {
 
     public static void main(String[] arguments) throws InterruptedException {
         ClusterFile cluster = Json.read(Path.of(arguments[0]), ClusterFile.class);
-        Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
+        Queue<TimedExchange> exchanges = new ConcurrentLinkedQueue<>();
         try (InterlockClient client = InterlockClient.connect(cluster);
                 SimulatorClient simulator = new SimulatorClient(cluster);
                 Workload workload = new Workload(WorkloadSettings.STORM, cluster, client, simulator, exchanges::add)) {
@@ -35,7 +35,7 @@ public final class TimelineBenchmark {
                 long answerCount = 0;
                 long slowestNs = 0;
                 long failureCount = 0;
-                for (Exchange exchange; (exchange = exchanges.poll()) != null; answerCount++) {
+                for (TimedExchange exchange; (exchange = exchanges.poll()) != null; answerCount++) {
                     slowestNs = Math.max(slowestNs, exchange.answerTimeNs() - exchange.scheduledTimeNs());
                     failureCount += exchange.httpStatus() == 429 || exchange.httpStatus() >= 500 ? 1 : 0;
                 }

@@ -16,7 +16,7 @@ import io.interlock.workload.bench.BenchReport.Outcomes;
 import io.interlock.workload.bench.BenchReport.ProcessUsage;
 import io.interlock.workload.bench.BenchReport.Rates;
 import io.interlock.workload.bench.BenchReport.Safety;
-import io.interlock.workload.operator.Exchange;
+import io.interlock.workload.operator.TimedExchange;
 import io.interlock.workload.operator.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,7 +63,7 @@ public final class Benchmark {
     }
 
     /** Blocks for the whole run. {@code exchangeListener} sees every exchange, on one thread. */
-    public BenchReport runBenchmark(BenchSettings settings, Consumer<Exchange> exchangeListener)
+    public BenchReport runBenchmark(BenchSettings settings, Consumer<TimedExchange> exchangeListener)
             throws InterruptedException {
         if (settings.leaderKillSeconds() != null) {
             LeaderKiller.requireLocalCluster(cluster);

@@ -7,8 +7,8 @@ import io.interlock.core.rules.Reason;
 import io.interlock.workload.bench.BenchReport.Latencies;
 import io.interlock.workload.bench.BenchReport.Latency;
 import io.interlock.workload.bench.BenchReport.Outcomes;
-import io.interlock.workload.operator.Exchange;
-import io.interlock.workload.operator.Exchange.Purpose;
+import io.interlock.workload.operator.TimedExchange;
+import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -47,7 +47,7 @@ final class ExchangeStatistics {
         gapDetector = new GapDetector(timeNs);
     }
 
-    synchronized void recordExchange(Exchange exchange) {
+    synchronized void recordExchange(TimedExchange exchange) {
         if (exchange.purpose() == Purpose.COMMAND && exchange.scheduledTimeNs() < firstCommandTimeNs) {
             firstCommandTimeNs = exchange.scheduledTimeNs();
             firstCommandMs = LatencyRecorder.computeLatencyUs(exchange) / 1000.0;

@@ -1,6 +1,6 @@
 package io.interlock.workload.bench;
 
-import io.interlock.workload.operator.Exchange;
+import io.interlock.workload.operator.TimedExchange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -23,7 +23,7 @@ public final class GapDetector {
         lastAnswerTimeNs = startTimeNs;
     }
 
-    public void recordExchange(Exchange exchange) {
+    public void recordExchange(TimedExchange exchange) {
         Silence current = new Silence(lastAnswerTimeNs, exchange.answerTimeNs());
         silences.addFirst(current);
         for (Silence silence : silences) {

@@ -2,7 +2,7 @@ package io.interlock.workload.bench;
 
 import io.interlock.client.ClientSettings;
 import io.interlock.workload.bench.BenchReport.Latency;
-import io.interlock.workload.operator.Exchange;
+import io.interlock.workload.operator.TimedExchange;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
@@ -15,12 +15,12 @@ final class LatencyRecorder {
     private long lateCount;
     private long failureCount;
 
-    static long computeLatencyUs(Exchange exchange) {
+    static long computeLatencyUs(TimedExchange exchange) {
         long latencyUs = TimeUnit.NANOSECONDS.toMicros(exchange.answerTimeNs() - exchange.scheduledTimeNs());
         return exchange.isAnswered() ? latencyUs : Math.max(latencyUs, FAILURE_LATENCY_US);
     }
 
-    void recordExchange(Exchange exchange) {
+    void recordExchange(TimedExchange exchange) {
         long latencyUs = computeLatencyUs(exchange);
         if (!exchange.isAnswered()) {
             failureCount++;

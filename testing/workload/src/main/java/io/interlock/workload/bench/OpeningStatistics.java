@@ -3,9 +3,9 @@ package io.interlock.workload.bench;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Request;
 import io.interlock.workload.bench.BenchReport.Openings;
-import io.interlock.workload.operator.Exchange;
-import io.interlock.workload.operator.Exchange.Purpose;
 import io.interlock.workload.operator.OpeningResult;
+import io.interlock.workload.operator.TimedExchange;
+import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +32,7 @@ final class OpeningStatistics {
     }
 
     /** Counts only openings that start at or after {@code measurementStartNs}. Earlier ones add to the longest time. */
-    void recordExchange(Exchange exchange, Request.Command command, long measurementStartNs) {
+    void recordExchange(TimedExchange exchange, Request.Command command, long measurementStartNs) {
         if (exchange.purpose() == Purpose.EMERGENCY_OPENING) {
             openingsByDevice.put(command.device(), new Opening(exchange.scheduledTimeNs()));
         }

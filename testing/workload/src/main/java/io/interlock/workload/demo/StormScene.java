@@ -14,7 +14,7 @@ import io.interlock.workload.bench.BenchReport;
 import io.interlock.workload.bench.BenchSettings;
 import io.interlock.workload.bench.Benchmark;
 import io.interlock.workload.bench.ReportFormatter;
-import io.interlock.workload.operator.Exchange;
+import io.interlock.workload.operator.TimedExchange;
 import io.interlock.workload.operator.WorkloadSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +76,7 @@ final class StormScene {
                 decisions.size()));
     }
 
-    private void recordExchange(Exchange exchange) {
+    private void recordExchange(TimedExchange exchange) {
         lastAnswerTimeNs = exchange.answerTimeNs();
         if (exchange.reply() instanceof Decision decision) {
             decisions.add(decision);

@@ -6,7 +6,7 @@ import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.storm.Storm;
 import io.interlock.workload.Batches;
-import io.interlock.workload.operator.Exchange.Purpose;
+import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +97,7 @@ final class Crews {
 
     /** A command that an earlier run left in the field can prevent a tag. A renewal then adds it. */
     private static CompletableFuture<Void> ignoreConflict(Throwable error) {
-        return RequestScheduler.getHttpStatus(error) == Exchange.CONFLICT_STATUS
+        return RequestScheduler.getHttpStatus(error) == TimedExchange.CONFLICT_STATUS
                 ? CompletableFuture.allOf()
                 : CompletableFuture.failedFuture(error);
     }

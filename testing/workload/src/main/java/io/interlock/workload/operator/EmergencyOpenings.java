@@ -5,7 +5,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition.Switch;
-import io.interlock.workload.operator.Exchange.Purpose;
+import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;

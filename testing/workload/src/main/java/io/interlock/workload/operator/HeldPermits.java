@@ -2,7 +2,7 @@ package io.interlock.workload.operator;
 
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.Request;
-import io.interlock.workload.operator.Exchange.Purpose;
+import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.IntSupplier;

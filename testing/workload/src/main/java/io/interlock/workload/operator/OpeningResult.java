@@ -17,7 +17,7 @@ public enum OpeningResult {
     /** No decision arrived. */
     FAILED;
 
-    public static OpeningResult classifyExchange(Exchange exchange) {
+    public static OpeningResult classifyExchange(TimedExchange exchange) {
         if (!(exchange.reply() instanceof Decision decision)) {
             return FAILED;
         }

@@ -6,8 +6,8 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
-import io.interlock.workload.operator.Exchange.Purpose;
 import io.interlock.workload.operator.Procedure.Step;
+import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -83,7 +83,7 @@ final class Operators {
         });
     }
 
-    private static boolean isAlreadyInPosition(Exchange exchange) {
+    private static boolean isAlreadyInPosition(TimedExchange exchange) {
         return exchange.reply() instanceof Decision decision
                 && decision.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.ALREADY_IN_POSITION);
     }

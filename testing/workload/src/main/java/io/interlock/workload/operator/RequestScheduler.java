@@ -4,8 +4,8 @@ import io.interlock.client.ApiException;
 import io.interlock.client.Session;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
-import io.interlock.workload.operator.Exchange.Purpose;
 import io.interlock.workload.operator.Procedure.Step;
+import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -30,13 +30,15 @@ final class RequestScheduler {
     private final String requestIdPrefix = UUID.randomUUID() + "-";
     private final Function<String, Session> sessions;
     private final @Nullable ScadaChannel scada;
-    private final Consumer<Exchange> exchangeListener;
+    private final Consumer<TimedExchange> exchangeListener;
     private long requestCount;
     private int pendingCount;
     private boolean isStopping;
 
     RequestScheduler(
-            Function<String, Session> sessions, @Nullable ScadaChannel scada, Consumer<Exchange> exchangeListener) {
+            Function<String, Session> sessions,
+            @Nullable ScadaChannel scada,
+            Consumer<TimedExchange> exchangeListener) {
         this.scada = scada;
         this.sessions = sessions;
         this.exchangeListener = exchangeListener;
@@ -80,7 +82,8 @@ final class RequestScheduler {
         });
     }
 
-    void sendRequest(Purpose purpose, String user, Request request, long scheduledTimeNs, Consumer<Exchange> callback) {
+    void sendRequest(
+            Purpose purpose, String user, Request request, long scheduledTimeNs, Consumer<TimedExchange> callback) {
         pendingCount++;
         boolean usesScada = purpose == Purpose.COMMAND || !(request instanceof Request.Command);
         CompletableFuture<ScadaChannel.Confirmation> confirmation =
@@ -89,7 +92,7 @@ final class RequestScheduler {
             callApi(sessions.apply(user), request).whenComplete((reply, error) -> {
                 long answerTimeNs = System.nanoTime();
                 executeTask(() -> finishExchange(
-                        new Exchange(
+                        new TimedExchange(
                                 purpose, user, request, scheduledTimeNs, answerTimeNs, getHttpStatus(error), reply),
                         callback));
             });
@@ -97,14 +100,14 @@ final class RequestScheduler {
             runAfter(confirmation, result -> {
                 int httpStatus = result.reply() == null ? ApiException.UNAVAILABLE : 200;
                 finishExchange(
-                        new Exchange(
+                        new TimedExchange(
                                 purpose, user, request, scheduledTimeNs, result.timeNs(), httpStatus, result.reply()),
                         callback);
             });
         }
     }
 
-    private void finishExchange(Exchange exchange, Consumer<Exchange> callback) {
+    private void finishExchange(TimedExchange exchange, Consumer<TimedExchange> callback) {
         exchangeListener.accept(exchange);
         callback.accept(exchange);
         pendingCount--;

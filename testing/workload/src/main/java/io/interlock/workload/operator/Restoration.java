@@ -8,7 +8,7 @@ import io.interlock.protocol.simulator.ControlMessages.Indication;
 import io.interlock.storm.Storm;
 import io.interlock.workload.Batches;
 import io.interlock.workload.SimulatorClient;
-import io.interlock.workload.operator.Exchange.Purpose;
+import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.List;
 
 /** The restoration scenario. It uses only those calls of the service and the simulator that version 1.0.0 has too. */
@@ -53,7 +53,7 @@ final class Restoration {
         silentStations.scheduleOutages();
     }
 
-    void recordExchange(Exchange exchange) {
+    void recordExchange(TimedExchange exchange) {
         if (exchange.purpose() == Purpose.DISPATCH
                 && exchange.reply() instanceof Decision decision
                 && decision.outcome() == Outcome.DISPATCHED) {

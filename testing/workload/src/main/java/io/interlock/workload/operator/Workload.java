@@ -5,7 +5,7 @@ import io.interlock.client.InterlockClient;
 import io.interlock.core.api.Request;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.workload.SimulatorClient;
-import io.interlock.workload.operator.Exchange.Purpose;
+import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +24,7 @@ public final class Workload implements AutoCloseable {
 
     private final List<InterlockClient> clients = new ArrayList<>();
     private final OperatorContext context;
-    private final Consumer<Exchange> exchangeListener;
+    private final Consumer<TimedExchange> exchangeListener;
     private final @Nullable Restoration restoration;
     private final @Nullable ScadaChannel scada;
 
@@ -34,7 +34,7 @@ public final class Workload implements AutoCloseable {
             ClusterFile cluster,
             InterlockClient client,
             SimulatorClient simulator,
-            Consumer<Exchange> exchangeListener) {
+            Consumer<TimedExchange> exchangeListener) {
         this(settings, null, false, cluster, client, simulator, exchangeListener);
     }
 
@@ -49,7 +49,7 @@ public final class Workload implements AutoCloseable {
             ClusterFile cluster,
             InterlockClient client,
             SimulatorClient simulator,
-            Consumer<Exchange> exchangeListener) {
+            Consumer<TimedExchange> exchangeListener) {
         this.exchangeListener = exchangeListener;
         // Fails now if the cluster lacks one of the users.
         IntStream.range(0, settings.operatorCount())
@@ -116,7 +116,7 @@ public final class Workload implements AutoCloseable {
                         unused -> {});
     }
 
-    private void recordExchange(Exchange exchange) {
+    private void recordExchange(TimedExchange exchange) {
         exchangeListener.accept(exchange);
         if (restoration != null) {
             restoration.recordExchange(exchange);

@@ -9,7 +9,7 @@ import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.rules.Reason;
 import io.interlock.workload.bench.BenchReport.Latency;
-import io.interlock.workload.operator.Exchange;
+import io.interlock.workload.operator.TimedExchange;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -55,10 +55,10 @@ class ExchangeStatisticsTest {
     @Test
     void countsBlockedOpeningOnceAndMeasuresItsWholeWait() {
         Decision blocked = createDecision(List.of(Reason.of(ReasonCode.PERMIT_CONFLICT, "conflict")));
-        recordExchange(Exchange.Purpose.EMERGENCY_OPENING, 0, 1, 200, createDecision(REASONS));
-        recordExchange(Exchange.Purpose.EMERGENCY_OPENING, 1000, 1001, 200, blocked);
-        recordExchange(Exchange.Purpose.REPEATED_OPENING, 7999, 8000, 200, blocked);
-        recordExchange(Exchange.Purpose.REPEATED_OPENING, 8200, 8201, 200, createDecision(List.of()));
+        recordExchange(TimedExchange.Purpose.EMERGENCY_OPENING, 0, 1, 200, createDecision(REASONS));
+        recordExchange(TimedExchange.Purpose.EMERGENCY_OPENING, 1000, 1001, 200, blocked);
+        recordExchange(TimedExchange.Purpose.REPEATED_OPENING, 7999, 8000, 200, blocked);
+        recordExchange(TimedExchange.Purpose.REPEATED_OPENING, 8200, 8201, 200, createDecision(List.of()));
 
         assertThat(statistics.summarizeOpenings())
                 .isEqualTo(new BenchReport.Openings(2, 1, 0, 1, Map.of("PERMIT_CONFLICT", 1L), 7000));
@@ -66,7 +66,7 @@ class ExchangeStatisticsTest {
 
     private void recordExchange(long scheduledTimeMs, long answerTimeMs, int status) {
         recordExchange(
-                Exchange.Purpose.COMMAND,
+                TimedExchange.Purpose.COMMAND,
                 scheduledTimeMs,
                 answerTimeMs,
                 status,
@@ -74,8 +74,8 @@ class ExchangeStatisticsTest {
     }
 
     private void recordExchange(
-            Exchange.Purpose purpose, long scheduledTimeMs, long answerTimeMs, int status, Decision reply) {
-        statistics.recordExchange(new Exchange(
+            TimedExchange.Purpose purpose, long scheduledTimeMs, long answerTimeMs, int status, Decision reply) {
+        statistics.recordExchange(new TimedExchange(
                 purpose,
                 "u",
                 COMMAND,

@@ -50,13 +50,13 @@ final class EarthDetector {
             return Evidence.NONE;
         }
         long declaredCount = switches.stream()
-                .filter(item -> item.role() == Role.EARTHING_SWITCH)
+                .filter(item -> item.role() == EquipmentRole.EARTHING_SWITCH)
                 .count();
         boolean hasOnlyIsolators =
                 switches.stream().noneMatch(item -> item.role().isLoadBreaking());
         boolean isNamed = hasOnlyIsolators
                 && EARTH_NAME.matcher(network.getNodeName(node)).find();
-        if (graph.hasRole(node, Role.EARTH)
+        if (graph.hasRole(node, EquipmentRole.EARTH)
                 && (switches.size() == 1
                         || declaredCount == switches.size()
                         || isNamed
@@ -92,7 +92,7 @@ final class EarthDetector {
                     List.of(start),
                     item -> item.isSeriesSwitch()
                             && item.nodes().stream()
-                                    .noneMatch(end -> end.equals(node) || graph.hasRole(end, Role.BUSBAR)));
+                                    .noneMatch(end -> end.equals(node) || graph.hasRole(end, EquipmentRole.BUSBAR)));
             return farNodes.stream().filter(bay::contains).count() > 1;
         });
     }

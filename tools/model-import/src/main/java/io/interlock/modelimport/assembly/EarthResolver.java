@@ -27,7 +27,7 @@ final class EarthResolver {
     }
 
     /** Returns the overlay class of the switches with {@code role} that may be earthing switches. */
-    static String getUnconfirmedClass(Role role) {
+    static String getUnconfirmedClass(EquipmentRole role) {
         return "unconfirmed_" + role.name().toLowerCase(Locale.ROOT);
     }
 
@@ -35,11 +35,11 @@ final class EarthResolver {
     private void detachShuntsFromEarth() {
         EquipmentGraph graph = new EquipmentGraph(network);
         network.replaceEquipment(item -> {
-            if (item.role() != Role.SHUNT || item.nodes().size() < 2) {
+            if (item.role() != EquipmentRole.SHUNT || item.nodes().size() < 2) {
                 return item;
             }
             List<String> nodes = item.nodes().stream()
-                    .filter(node -> !graph.hasRole(node, Role.EARTH)
+                    .filter(node -> !graph.hasRole(node, EquipmentRole.EARTH)
                             && graph.getConductors(node).size() > 1)
                     .toList();
             return item.withNodes(nodes.isEmpty() ? item.nodes().subList(0, 1) : nodes);
@@ -62,9 +62,9 @@ final class EarthResolver {
     }
 
     private Equipment resolveSwitch(Equipment item, int earthSide, Evidence evidence) {
-        Equipment earthingSwitch = item.withRole(Role.EARTHING_SWITCH)
+        Equipment earthingSwitch = item.withRole(EquipmentRole.EARTHING_SWITCH)
                 .withNodes(List.of(item.nodes().get(1 - earthSide)));
-        if (item.role() == Role.EARTHING_SWITCH) {
+        if (item.role() == EquipmentRole.EARTHING_SWITCH) {
             if (evidence.compareTo(Evidence.JUNCTION) >= 0) {
                 network.addError(
                         item.getLabel(),
@@ -88,11 +88,11 @@ final class EarthResolver {
         String className = getUnconfirmedClass(item.role());
         // Turning the switches of a junction into earthing switches removes a conductor, so only their own rows can.
         boolean isConvertible = evidence != Evidence.JUNCTION;
-        Role answeredRole = network.findRow(Setting.KIND, item, List.of(className))
-                .map(row -> Role.valueOf(row.value()))
+        EquipmentRole answeredRole = network.findRow(Setting.KIND, item, List.of(className))
+                .map(row -> EquipmentRole.valueOf(row.value()))
                 .orElse(null);
-        if (answeredRole != null && (answeredRole != Role.EARTHING_SWITCH || isConvertible)) {
-            return answeredRole == Role.EARTHING_SWITCH ? earthingSwitch : item.withRole(answeredRole);
+        if (answeredRole != null && (answeredRole != EquipmentRole.EARTHING_SWITCH || isConvertible)) {
+            return answeredRole == EquipmentRole.EARTHING_SWITCH ? earthingSwitch : item.withRole(answeredRole);
         }
         network.addClass(className, item.id());
         network.addWarning(ImportWarning.KIND_UNCONFIRMED, item.id());
@@ -103,12 +103,12 @@ final class EarthResolver {
     private void resolveDirectEarths() {
         EquipmentGraph graph = new EquipmentGraph(network);
         network.replaceEquipment(item -> {
-            if (item.role() != Role.EARTH
+            if (item.role() != EquipmentRole.EARTH
                     || graph.getConductors(item.nodes().getFirst()).isEmpty()) {
                 return item;
             }
             network.addWarning(ImportWarning.DIRECT_EARTH, item.id());
-            return item.withRole(Role.EARTHING_SWITCH);
+            return item.withRole(EquipmentRole.EARTHING_SWITCH);
         });
     }
 }

@@ -14,11 +14,11 @@ public record Equipment(
         String id,
         @Nullable String name,
         String sourceType,
-        Role role,
+        EquipmentRole role,
         List<String> nodes,
         @Nullable String station,
         boolean open) {
-    public Equipment withRole(Role newRole) {
+    public Equipment withRole(EquipmentRole newRole) {
         return new Equipment(id, name, sourceType, newRole, nodes, station, open);
     }
 

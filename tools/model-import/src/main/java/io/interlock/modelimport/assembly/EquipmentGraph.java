@@ -20,11 +20,11 @@ final class EquipmentGraph {
     /** Returns the equipment at {@code node}, without earths, sensors and plain connections. */
     List<Equipment> getConductors(String node) {
         return getAttached(node).stream()
-                .filter(item -> item.role() != Role.EARTH && item.role() != Role.CONNECTION)
+                .filter(item -> item.role() != EquipmentRole.EARTH && item.role() != EquipmentRole.CONNECTION)
                 .toList();
     }
 
-    boolean hasRole(String node, Role role) {
+    boolean hasRole(String node, EquipmentRole role) {
         return getAttached(node).stream().anyMatch(item -> item.role() == role);
     }
 
@@ -32,7 +32,7 @@ final class EquipmentGraph {
     Set<String> findSuppliedNodes(Predicate<Equipment> conducts) {
         return findReachableNodes(
                 equipmentByNode.keySet().stream()
-                        .filter(node -> hasRole(node, Role.SOURCE))
+                        .filter(node -> hasRole(node, EquipmentRole.SOURCE))
                         .toList(),
                 conducts);
     }

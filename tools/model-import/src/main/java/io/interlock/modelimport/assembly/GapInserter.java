@@ -27,7 +27,7 @@ final class GapInserter {
                             gapId,
                             name,
                             "disconnected terminal",
-                            Role.LOAD_BREAK_SWITCH,
+                            EquipmentRole.LOAD_BREAK_SWITCH,
                             List.of(nodes.get(index), gapId),
                             null,
                             true));

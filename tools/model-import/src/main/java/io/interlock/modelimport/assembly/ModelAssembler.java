@@ -58,14 +58,18 @@ public final class ModelAssembler {
     /** Adds the source that stands for the unknown network beyond {@code node}. */
     public static void addBoundarySource(SourceNetwork network, String node, @Nullable String name) {
         String id = node + "#boundary";
-        network.addEquipment(new Equipment(id, name, "boundary", Role.SOURCE, List.of(node), null, false));
+        network.addEquipment(new Equipment(id, name, "boundary", EquipmentRole.SOURCE, List.of(node), null, false));
         network.addWarning(ImportWarning.BOUNDARY_SOURCE, id);
     }
 
     /** A conductor that ends outside every station leaves the model. */
     private static void addSourcesAtLineEnds(SourceNetwork network) {
-        Set<Role> passiveRoles =
-                EnumSet.of(Role.BUSBAR, Role.CONNECTION, Role.PART_OF_LINE, Role.EARTH, Role.EARTHING_SWITCH);
+        Set<EquipmentRole> passiveRoles = EnumSet.of(
+                EquipmentRole.BUSBAR,
+                EquipmentRole.CONNECTION,
+                EquipmentRole.PART_OF_LINE,
+                EquipmentRole.EARTH,
+                EquipmentRole.EARTHING_SWITCH);
         network.groupEquipmentByNode().forEach((node, attached) -> {
             List<Equipment> conductors = attached.stream()
                     .filter(item -> !passiveRoles.contains(item.role()))
@@ -81,7 +85,7 @@ public final class ModelAssembler {
     private ModelDefinition buildModel() {
         network.getStations().forEach(model::addStation);
         for (Equipment item : network.getEquipment()) {
-            if (item.role() == Role.BUSBAR) {
+            if (item.role() == EquipmentRole.BUSBAR) {
                 item.nodes()
                         .forEach(node -> namesByNode.putIfAbsent(
                                 node, "busbar " + Objects.requireNonNullElse(item.name(), item.id())));
@@ -92,7 +96,7 @@ public final class ModelAssembler {
     }
 
     private void emitEquipment(Equipment item) {
-        if (item.role() == Role.EARTH || item.role() == Role.CONNECTION) {
+        if (item.role() == EquipmentRole.EARTH || item.role() == EquipmentRole.CONNECTION) {
             return;
         }
         List<Node> nodes = item.nodes().stream()
@@ -114,7 +118,7 @@ public final class ModelAssembler {
                         item, nodes, (id, node) -> model.addSource(new Source(id, item.name(), node, externalNetwork)));
             }
             case LOAD, SHUNT -> {
-                boolean isCustomer = network.isEnabled(Setting.CUSTOMER, item, item.role() == Role.LOAD);
+                boolean isCustomer = network.isEnabled(Setting.CUSTOMER, item, item.role() == EquipmentRole.LOAD);
                 emitAtEachNode(item, nodes, (id, node) -> model.addLoad(new Load(id, item.name(), node, !isCustomer)));
             }
             case VOLTAGE_SENSOR -> {

@@ -21,7 +21,7 @@ final class NodeLocator {
                     Location current = network.getLocation(neighbor);
                     Location completed = new Location(
                             current.station() == null ? origin.station() : current.station(),
-                            current.nominalKv() == null && item.role() != Role.TRANSFORMER
+                            current.nominalKv() == null && item.role() != EquipmentRole.TRANSFORMER
                                     ? origin.nominalKv()
                                     : current.nominalKv());
                     if (!completed.equals(current)) {

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Merges the nodes of each {@link Role#CONNECTION} with a union-find. Importing a connection as a line instead would
+ * Merges the nodes of each {@link EquipmentRole#CONNECTION} with a union-find. Importing a connection as a line instead would
  * invalidate every disconnector bypass that runs through it.
  */
 final class NodeMerger {
@@ -20,13 +20,13 @@ final class NodeMerger {
     static void mergeNodes(SourceNetwork network) {
         NodeMerger merger = new NodeMerger();
         Set<String> busbarNodes = network.getEquipment().stream()
-                .filter(item -> item.role() == Role.BUSBAR)
+                .filter(item -> item.role() == EquipmentRole.BUSBAR)
                 .flatMap(item -> item.nodes().stream())
                 .collect(Collectors.toSet());
         Comparator<String> preference = Comparator.comparing((String node) -> !busbarNodes.contains(node))
                 .thenComparing(Comparator.naturalOrder());
         for (Equipment item : network.getEquipment()) {
-            if (item.role() == Role.CONNECTION) {
+            if (item.role() == EquipmentRole.CONNECTION) {
                 List<String> roots = item.nodes().stream()
                         .map(merger::findRoot)
                         .distinct()

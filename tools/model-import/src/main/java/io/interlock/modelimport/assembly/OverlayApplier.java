@@ -23,18 +23,18 @@ final class OverlayApplier {
                 return item;
             }
             if (network.hasWarning(ImportWarning.CLOSED_LINK, item) && !network.isEnabled(Setting.KEEP, item, false)) {
-                return item.withRole(Role.CONNECTION);
+                return item.withRole(EquipmentRole.CONNECTION);
             }
             return network.findRow(Setting.KIND, item)
-                    .filter(row -> !row.id().isEmpty() || item.role() != Role.EARTHING_SWITCH)
+                    .filter(row -> !row.id().isEmpty() || item.role() != EquipmentRole.EARTHING_SWITCH)
                     .map(row -> setKind(item, row))
                     .orElse(item);
         });
     }
 
     void addDevices() {
-        addDevices(Setting.ADD_EARTHING_SWITCH, Role.EARTHING_SWITCH, "earth");
-        addDevices(Setting.ADD_SENSOR, Role.VOLTAGE_SENSOR, "voltage");
+        addDevices(Setting.ADD_EARTHING_SWITCH, EquipmentRole.EARTHING_SWITCH, "earth");
+        addDevices(Setting.ADD_SENSOR, EquipmentRole.VOLTAGE_SENSOR, "voltage");
     }
 
     void removeEquipment() {
@@ -47,19 +47,19 @@ final class OverlayApplier {
                         item.getLabel(),
                         "the overlay removes it, but it is closed in this export, so a live section would look isolated");
             }
-            return item.withRole(Role.REMOVED).withNodes(List.of());
+            return item.withRole(EquipmentRole.REMOVED).withNodes(List.of());
         });
     }
 
     private Equipment setKind(Equipment item, OverlayRow row) {
-        Role role = Role.valueOf(row.value());
-        if (role != Role.EARTHING_SWITCH && item.nodes().size() < 2) {
+        EquipmentRole role = EquipmentRole.valueOf(row.value());
+        if (role != EquipmentRole.EARTHING_SWITCH && item.nodes().size() < 2) {
             network.addError(row.getLabel(), "the switch has one terminal, so it cannot be a " + role);
         }
         return item.withRole(role);
     }
 
-    private void addDevices(Setting setting, Role role, String suffix) {
+    private void addDevices(Setting setting, EquipmentRole role, String suffix) {
         EquipmentGraph graph = new EquipmentGraph(network);
         Set<String> equippedNodes = new HashSet<>();
         network.getEquipment().stream()

@@ -20,17 +20,19 @@ public final class QuestionFinder {
 
     /** Gives a class to the breakers that a source reaches without passing another one. */
     static void classifySourceBreakers(SourceNetwork network) {
-        Set<String> sourceZones = new EquipmentGraph(network).findSuppliedNodes(item -> item.role() != Role.BREAKER);
+        Set<String> sourceZones =
+                new EquipmentGraph(network).findSuppliedNodes(item -> item.role() != EquipmentRole.BREAKER);
         network.getEquipment().stream()
-                .filter(item ->
-                        item.role() == Role.BREAKER && item.nodes().stream().anyMatch(sourceZones::contains))
+                .filter(item -> item.role() == EquipmentRole.BREAKER
+                        && item.nodes().stream().anyMatch(sourceZones::contains))
                 .forEach(item -> network.addClass(SOURCE_BREAKER_CLASS, item.id()));
     }
 
     /** Returns the questions about whole classes of the assembled {@code network}, then those about single elements. */
     public static List<Question> findQuestions(SourceNetwork network) {
         QuestionFinder finder = new QuestionFinder(network);
-        for (Role role : List.of(Role.DISCONNECTOR, Role.LOAD_BREAK_SWITCH, Role.BREAKER)) {
+        for (EquipmentRole role :
+                List.of(EquipmentRole.DISCONNECTOR, EquipmentRole.LOAD_BREAK_SWITCH, EquipmentRole.BREAKER)) {
             finder.askAboutClass(
                     Setting.KIND,
                     EarthResolver.getUnconfirmedClass(role),
@@ -49,15 +51,15 @@ public final class QuestionFinder {
                 ImportWarning.CLOSED_LINK.getClassName(),
                 "A real switch that its station reports (yes or no)?");
         finder.askAboutClass(Setting.REMOVE, ImportWarning.OPEN_LINK.getClassName(), "Permanently open (yes or no)?");
-        finder.askAboutMissingRole(Role.EARTHING_SWITCH, Setting.ADD_EARTHING_SWITCH, "an earthing switch");
-        finder.askAboutMissingRole(Role.VOLTAGE_SENSOR, Setting.ADD_SENSOR, "a voltage sensor");
+        finder.askAboutMissingRole(EquipmentRole.EARTHING_SWITCH, Setting.ADD_EARTHING_SWITCH, "an earthing switch");
+        finder.askAboutMissingRole(EquipmentRole.VOLTAGE_SENSOR, Setting.ADD_SENSOR, "a voltage sensor");
         finder.classQuestions.addAll(finder.elementQuestions);
         return List.copyOf(finder.classQuestions);
     }
 
     private void askAboutClass(Setting setting, String className, String text) {
         List<Question> questions = network.getEquipment().stream()
-                .filter(item -> item.role() != Role.REMOVED
+                .filter(item -> item.role() != EquipmentRole.REMOVED
                         && network.hasClass(className, item)
                         && network.findRow(setting, item).isEmpty())
                 .map(item -> new Question(
@@ -78,7 +80,7 @@ public final class QuestionFinder {
         }
     }
 
-    private void askAboutMissingRole(Role role, Setting setting, String device) {
+    private void askAboutMissingRole(EquipmentRole role, Setting setting, String device) {
         if (network.getEquipment().stream()
                 .noneMatch(item ->
                         item.role() == role || !network.findRows(setting, item).isEmpty())) {

@@ -157,7 +157,7 @@ public final class SourceNetwork {
     public Map<String, List<Equipment>> groupEquipmentByNode() {
         Map<String, List<Equipment>> equipmentByNode = new LinkedHashMap<>();
         for (Equipment item : equipment) {
-            if (item.role() != Role.VOLTAGE_SENSOR) {
+            if (item.role() != EquipmentRole.VOLTAGE_SENSOR) {
                 item.nodes()
                         .forEach(node -> equipmentByNode
                                 .computeIfAbsent(node, unused -> new ArrayList<>())

@@ -1,9 +1,9 @@
 package io.interlock.modelimport.cgmes;
 
 import io.interlock.modelimport.assembly.Equipment;
+import io.interlock.modelimport.assembly.EquipmentRole;
 import io.interlock.modelimport.assembly.ImportWarning;
 import io.interlock.modelimport.assembly.ModelAssembler;
-import io.interlock.modelimport.assembly.Role;
 import io.interlock.modelimport.assembly.SourceNetwork;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -46,7 +46,7 @@ final class BoundaryResolver {
             }
         }
         network.replaceEquipment(item -> replacedIds.contains(item.id())
-                ? item.withRole(Role.REPLACED_BY_NEIGHBOR).withNodes(List.of())
+                ? item.withRole(EquipmentRole.REPLACED_BY_NEIGHBOR).withNodes(List.of())
                 : separateDcEnds(item, dcNodes));
     }
 

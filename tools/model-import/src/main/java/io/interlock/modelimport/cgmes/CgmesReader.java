@@ -3,8 +3,8 @@ package io.interlock.modelimport.cgmes;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Station;
 import io.interlock.modelimport.assembly.Equipment;
+import io.interlock.modelimport.assembly.EquipmentRole;
 import io.interlock.modelimport.assembly.ImportWarning;
-import io.interlock.modelimport.assembly.Role;
 import io.interlock.modelimport.assembly.SourceNetwork;
 import io.interlock.modelimport.input.Document;
 import java.util.ArrayList;
@@ -142,7 +142,7 @@ public final class CgmesReader {
             target.addError(object.getLabel(), "it " + UNDEFINED_HINT);
         } else if (equipmentClass == null) {
             target.addError(object.getLabel(), "this class of conducting equipment is not supported");
-        } else if (equipmentClass.role() == Role.PART_OF_LINE) {
+        } else if (equipmentClass.role() == EquipmentRole.PART_OF_LINE) {
             addLinePart(object, CimProperty.CLAMP_SEGMENT);
         } else if (object.hasValue(CimProperty.CUT_SEGMENT)) {
             addLinePart(object, CimProperty.CUT_SEGMENT);
@@ -160,11 +160,14 @@ public final class CgmesReader {
     }
 
     /** The earth side of an earthing switch or shunt, and a boundary junction, may have a terminal without a node. */
-    private List<String> resolveNodes(CimObject equipment, Role role) {
+    private List<String> resolveNodes(CimObject equipment, EquipmentRole role) {
         List<String> nodes = new ArrayList<>();
         for (CimObject terminal : getTerminals(equipment)) {
             String nodeId = terminal.findValue(CimProperty.TERMINAL_NODE);
-            if (nodeId == null && (role == Role.EARTHING_SWITCH || role == Role.SHUNT || role == Role.CONNECTION)) {
+            if (nodeId == null
+                    && (role == EquipmentRole.EARTHING_SWITCH
+                            || role == EquipmentRole.SHUNT
+                            || role == EquipmentRole.CONNECTION)) {
                 continue;
             }
             CimObject node = dataset.findTarget(terminal, CimProperty.TERMINAL_NODE);
@@ -176,17 +179,17 @@ public final class CgmesReader {
         return nodes;
     }
 
-    private Role refineRole(CimObject object, Role defaultRole) {
+    private EquipmentRole refineRole(CimObject object, EquipmentRole defaultRole) {
         if (LINK_CLASSES.contains(object.getClassName()) && !isOpen(object)) {
             target.addWarning(ImportWarning.FIXED_LINK, object.getId());
-            return Role.LINE;
+            return EquipmentRole.LINE;
         }
         if (object.getClassName().equals("EquivalentBranch") && joinsDifferentVoltages(object)) {
-            return Role.TRANSFORMER;
+            return EquipmentRole.TRANSFORMER;
         }
         boolean generates = object.hasValue(CimProperty.GENERATING_UNIT)
                 || "AsynchronousMachineKind.generator".equals(object.findValue(CimProperty.ASYNCHRONOUS_MACHINE_TYPE));
-        return defaultRole == Role.LOAD && generates ? Role.SOURCE : defaultRole;
+        return defaultRole == EquipmentRole.LOAD && generates ? EquipmentRole.SOURCE : defaultRole;
     }
 
     private boolean joinsDifferentVoltages(CimObject branch) {
@@ -210,20 +213,20 @@ public final class CgmesReader {
                     object.getLabel(),
                     "it divides " + segment.getLabel() + "; export the two parts as separate segments");
         } else {
-            List<String> nodes = resolveNodes(object, Role.PART_OF_LINE);
+            List<String> nodes = resolveNodes(object, EquipmentRole.PART_OF_LINE);
             tapNodesByLine
                     .computeIfAbsent(segment.getId(), unused -> new ArrayList<>())
                     .addAll(nodes);
             collectDisconnectedNodes(segment, object);
-            addWithRole(object, Role.PART_OF_LINE, nodes);
+            addWithRole(object, EquipmentRole.PART_OF_LINE, nodes);
         }
     }
 
-    private void addWithRole(CimObject object, Role role, List<String> nodes) {
+    private void addWithRole(CimObject object, EquipmentRole role, List<String> nodes) {
         boolean open = isOpen(object);
-        if (role == Role.LINE || role == Role.TRANSFORMER) {
+        if (role == EquipmentRole.LINE || role == EquipmentRole.TRANSFORMER) {
             collectDisconnectedNodes(object, object);
-        } else if (open && !role.isSwitch() && role != Role.EARTH && role != Role.PART_OF_LINE) {
+        } else if (open && !role.isSwitch() && role != EquipmentRole.EARTH && role != EquipmentRole.PART_OF_LINE) {
             target.addWarning(ImportWarning.TERMINAL_KEPT_CONNECTED, object.getId());
         }
         if (role.isSwitch()

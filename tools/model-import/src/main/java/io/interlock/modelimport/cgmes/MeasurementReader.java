@@ -1,8 +1,8 @@
 package io.interlock.modelimport.cgmes;
 
 import io.interlock.modelimport.assembly.Equipment;
+import io.interlock.modelimport.assembly.EquipmentRole;
 import io.interlock.modelimport.assembly.ImportWarning;
-import io.interlock.modelimport.assembly.Role;
 import io.interlock.modelimport.assembly.SourceNetwork;
 import io.interlock.protocol.codec.CsvTable;
 import java.util.List;
@@ -52,7 +52,7 @@ final class MeasurementReader {
                 measurement.getId(),
                 measurement.findValue(CimProperty.NAME),
                 measurement.getClassName(),
-                Role.VOLTAGE_SENSOR,
+                EquipmentRole.VOLTAGE_SENSOR,
                 List.of(node),
                 null,
                 false));

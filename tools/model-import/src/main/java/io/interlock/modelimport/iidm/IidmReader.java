@@ -18,8 +18,8 @@ import com.powsybl.iidm.serde.NetworkSerDe;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.ModelDefinition.Station;
 import io.interlock.modelimport.assembly.Equipment;
+import io.interlock.modelimport.assembly.EquipmentRole;
 import io.interlock.modelimport.assembly.ImportWarning;
-import io.interlock.modelimport.assembly.Role;
 import io.interlock.modelimport.assembly.SourceNetwork;
 import io.interlock.modelimport.assembly.SourceNetwork.Location;
 import io.interlock.modelimport.cgmes.EquipmentClass;
@@ -89,7 +89,8 @@ public final class IidmReader {
             String id = level.getId() + "#" + connection.getNode1() + "-" + connection.getNode2();
             List<String> nodes =
                     List.of(getNodeId(level, connection.getNode1()), getNodeId(level, connection.getNode2()));
-            target.addEquipment(new Equipment(id, null, "INTERNAL_CONNECTION", Role.CONNECTION, nodes, null, false));
+            target.addEquipment(
+                    new Equipment(id, null, "INTERNAL_CONNECTION", EquipmentRole.CONNECTION, nodes, null, false));
         }
     }
 
@@ -98,16 +99,17 @@ public final class IidmReader {
             case NETWORK, VOLTAGE_LEVEL, AREA, OVERLOAD_MANAGEMENT_SYSTEM, DC_NODE, DC_BUS -> {}
             case SUBSTATION -> target.addStation(new Station(object.getId(), findName(object)));
             case SWITCH -> addSwitch((Switch) object);
-            case BUSBAR_SECTION -> addEquipment(object, Role.BUSBAR);
-            case LINE, TIE_LINE -> addEquipment(object, Role.LINE);
-            case TWO_WINDINGS_TRANSFORMER, THREE_WINDINGS_TRANSFORMER -> addEquipment(object, Role.TRANSFORMER);
+            case BUSBAR_SECTION -> addEquipment(object, EquipmentRole.BUSBAR);
+            case LINE, TIE_LINE -> addEquipment(object, EquipmentRole.LINE);
+            case TWO_WINDINGS_TRANSFORMER, THREE_WINDINGS_TRANSFORMER ->
+                addEquipment(object, EquipmentRole.TRANSFORMER);
             case GENERATOR, BATTERY, HVDC_CONVERTER_STATION, LINE_COMMUTATED_CONVERTER, VOLTAGE_SOURCE_CONVERTER ->
-                addEquipment(object, Role.SOURCE);
-            case LOAD -> addEquipment(object, Role.LOAD);
-            case SHUNT_COMPENSATOR, STATIC_VAR_COMPENSATOR -> addEquipment(object, Role.SHUNT);
+                addEquipment(object, EquipmentRole.SOURCE);
+            case LOAD -> addEquipment(object, EquipmentRole.LOAD);
+            case SHUNT_COMPENSATOR, STATIC_VAR_COMPENSATOR -> addEquipment(object, EquipmentRole.SHUNT);
             case BOUNDARY_LINE -> addBoundaryLine((BoundaryLine) object);
-            case GROUND -> addEquipment(object, Role.EARTH);
-            case HVDC_LINE, DC_LINE, DC_SWITCH, DC_GROUND -> addEquipment(object, Role.DC_LINK);
+            case GROUND -> addEquipment(object, EquipmentRole.EARTH);
+            case HVDC_LINE, DC_LINE, DC_SWITCH, DC_GROUND -> addEquipment(object, EquipmentRole.DC_LINK);
             default ->
                 target.addError(
                         Equipment.formatLabel(object.getType().name(), object.getId(), findName(object)),
@@ -116,17 +118,17 @@ public final class IidmReader {
     }
 
     private void addBoundaryLine(BoundaryLine line) {
-        addEquipment(line, line.isPaired() ? Role.PART_OF_LINE : Role.SOURCE);
+        addEquipment(line, line.isPaired() ? EquipmentRole.PART_OF_LINE : EquipmentRole.SOURCE);
         if (!line.isPaired()) {
             target.addWarning(ImportWarning.BOUNDARY_SOURCE, line.getId());
         }
     }
 
     private void addSwitch(Switch device) {
-        Role role = switch (device.getKind()) {
-            case BREAKER -> Role.BREAKER;
-            case LOAD_BREAK_SWITCH -> Role.LOAD_BREAK_SWITCH;
-            case DISCONNECTOR -> Role.DISCONNECTOR;
+        EquipmentRole role = switch (device.getKind()) {
+            case BREAKER -> EquipmentRole.BREAKER;
+            case LOAD_BREAK_SWITCH -> EquipmentRole.LOAD_BREAK_SWITCH;
+            case DISCONNECTOR -> EquipmentRole.DISCONNECTOR;
         };
         String sourceType = device.getKind().name();
         // Depending on its version, PowSyBl keeps the CIM class of a converted switch in either property.
@@ -136,7 +138,7 @@ public final class IidmReader {
             role = originalClass.role();
             sourceType = className;
         }
-        if (device.isFictitious() && role != Role.EARTHING_SWITCH) {
+        if (device.isFictitious() && role != EquipmentRole.EARTHING_SWITCH) {
             sourceType = "FICTITIOUS_" + sourceType;
             target.addWarning(device.isOpen() ? ImportWarning.OPEN_LINK : ImportWarning.CLOSED_LINK, device.getId());
         }
@@ -148,7 +150,7 @@ public final class IidmReader {
                 new Equipment(device.getId(), findName(device), sourceType, role, nodes, null, device.isOpen()));
     }
 
-    private void addEquipment(Identifiable<?> object, Role role) {
+    private void addEquipment(Identifiable<?> object, EquipmentRole role) {
         List<? extends Terminal> terminals = switch (object) {
             case TieLine tie -> List.of(tie.getTerminal1(), tie.getTerminal2());
             case Connectable<?> connectable -> connectable.getTerminals();

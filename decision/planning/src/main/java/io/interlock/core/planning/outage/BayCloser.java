@@ -17,12 +17,12 @@ import java.util.stream.Stream;
 final class BayCloser {
     private final PlanBuilder plan;
     private final NodeGraph graph;
-    private final Equipment equipment;
+    private final OutageEquipment equipment;
     private final IntSet keptOpen;
     private final int firstStep;
 
     /** Creates a closer that leaves the breakers {@code keptOpen} alone. */
-    BayCloser(PlanBuilder plan, Equipment equipment, IntSet keptOpen) {
+    BayCloser(PlanBuilder plan, OutageEquipment equipment, IntSet keptOpen) {
         this.plan = plan;
         this.equipment = equipment;
         this.keptOpen = keptOpen;
@@ -35,12 +35,12 @@ final class BayCloser {
      *
      * @param closesBreakersEarly closes the breakers before any disconnector that needs unloading, which may give it a bypass
      */
-    boolean closeBays(List<Bay> requiredBays, List<Bay> optionalBays, boolean closesBreakersEarly) {
-        List<Bay> bays =
+    boolean closeBays(List<SwitchingBay> requiredBays, List<SwitchingBay> optionalBays, boolean closesBreakersEarly) {
+        List<SwitchingBay> bays =
                 Stream.concat(requiredBays.stream(), optionalBays.stream()).toList();
         // Dead disconnectors go first, before another one energizes their busbar.
         IntList disconnectors = IntArrayList.toList(Sequences.sortDevices(
-                Bay.getSwitches(bays).filter(graph::isDisconnector),
+                SwitchingBay.getSwitches(bays).filter(graph::isDisconnector),
                 device -> graph.getTerminals(device).anyMatch(plan.getStudy()::isEnergized) ? 1 : 0));
         disconnectors.forEach(device -> plan.tryWithOverrides(Set.of(), () -> plan.moveDevice(device, Action.CLOSE)));
         if (closesBreakersEarly) {
@@ -48,7 +48,7 @@ final class BayCloser {
         }
         for (int device : disconnectors) {
             if (!Sequences.moveUnloaded(plan, device, Action.CLOSE)) {
-                if (Bay.getSwitches(requiredBays).anyMatch(required -> required == device)) {
+                if (SwitchingBay.getSwitches(requiredBays).anyMatch(required -> required == device)) {
                     return false;
                 }
                 Sequences.leaveOpen(plan, device, plan.getObstacle().message());
@@ -71,15 +71,15 @@ final class BayCloser {
     }
 
     /** One closed ring breaker connects the end, so the other one stays open if it has long been switched off. */
-    private IntList findRingBreakersToClose(Bay bay) {
+    private IntList findRingBreakersToClose(SwitchingBay bay) {
         IntList ring = equipment.findRingBreakers(bay.end());
         return ring.intStream().noneMatch(graph::isClosed)
                 ? IntArrayList.toList(ring.intStream().filter(graph::isNormallyClosed))
                 : Sequences.selectRecentlyOpened(plan, ring.intStream());
     }
 
-    private IntStream findClosableBreakers(List<Bay> bays) {
-        return Bay.getSwitches(bays.stream()
+    private IntStream findClosableBreakers(List<SwitchingBay> bays) {
+        return SwitchingBay.getSwitches(bays.stream()
                         .filter(bay -> bay.switches()
                                 .intStream()
                                 .filter(graph::isDisconnector)

@@ -31,14 +31,14 @@ public final class IsolationPlanner {
     private final PlanBuilder plan;
     private final NodeGraph graph;
     private final GridModel model;
-    private final Equipment equipment;
+    private final OutageEquipment equipment;
     private final boolean isFurtherOut;
     private final IntSet zone;
     /** The switches that the plan keeps even if the rules would do without them. */
     private final IntSet ownSwitches = new IntOpenHashSet();
 
     /** With {@code isFurtherOut}, the isolated zone extends past the switches that are tagged or have an unknown position. */
-    public IsolationPlanner(PlanBuilder plan, Equipment equipment, boolean isFurtherOut) {
+    public IsolationPlanner(PlanBuilder plan, OutageEquipment equipment, boolean isFurtherOut) {
         this.plan = plan;
         this.equipment = equipment;
         this.isFurtherOut = isFurtherOut;

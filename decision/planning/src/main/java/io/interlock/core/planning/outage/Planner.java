@@ -27,12 +27,12 @@ public final class Planner {
 
     private final PlanBuilder plan;
     private final PlanAssembler assembler;
-    private final Equipment equipment;
+    private final OutageEquipment equipment;
 
     private Planner(InterlockState state, int node) {
         plan = new PlanBuilder(state);
         assembler = new PlanAssembler(state.getVersion(), plan);
-        equipment = new Equipment(plan.getGraph(), node);
+        equipment = new OutageEquipment(plan.getGraph(), node);
     }
 
     /** Returns the cheapest plan that it finds, or the obstacle. {@code state} is not changed. */

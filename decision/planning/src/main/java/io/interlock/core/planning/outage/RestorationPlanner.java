@@ -27,14 +27,14 @@ import java.util.stream.Stream;
 final class RestorationPlanner {
     private final PlanBuilder plan;
     private final NodeGraph graph;
-    private final Equipment equipment;
+    private final OutageEquipment equipment;
     private final boolean closesNormallyOpen;
     private final IntSet zone;
-    private final List<Bay> ownBays = new ArrayList<>();
-    private final List<Bay> otherBays = new ArrayList<>();
-    private final List<Bay> transferredBays = new ArrayList<>();
+    private final List<SwitchingBay> ownBays = new ArrayList<>();
+    private final List<SwitchingBay> otherBays = new ArrayList<>();
+    private final List<SwitchingBay> transferredBays = new ArrayList<>();
 
-    RestorationPlanner(PlanBuilder plan, Equipment equipment, boolean closesNormallyOpen) {
+    RestorationPlanner(PlanBuilder plan, OutageEquipment equipment, boolean closesNormallyOpen) {
         this.plan = plan;
         this.equipment = equipment;
         this.closesNormallyOpen = closesNormallyOpen;
@@ -53,7 +53,7 @@ final class RestorationPlanner {
         boolean isStandby = !isEnergized()
                 && transferredBays.isEmpty()
                 && Stream.concat(ownBays.stream(), otherBays.stream()).allMatch(this::isClosed);
-        List<Bay> normallyOpenBays = findNormallyOpenBays();
+        List<SwitchingBay> normallyOpenBays = findNormallyOpenBays();
         if (closesNormallyOpen || isStandby) {
             ownBays.addAll(normallyOpenBays);
         } else {
@@ -85,7 +85,7 @@ final class RestorationPlanner {
         return equipment.getNodes().intStream().anyMatch(plan.getStudy()::isEnergized);
     }
 
-    private boolean isClosed(Bay bay) {
+    private boolean isClosed(SwitchingBay bay) {
         return bay.switches().intStream().allMatch(graph::isClosed);
     }
 
@@ -104,7 +104,7 @@ final class RestorationPlanner {
                 if (visited.contains(first)) {
                     continue;
                 }
-                Bay bay = Bay.followNormalSwitches(graph, node, first);
+                SwitchingBay bay = SwitchingBay.followNormalSwitches(graph, node, first);
                 visited.addAll(bay.switches());
                 if (!equipment.isBusbar(node)) {
                     (equipment.getNodes().contains(node) ? ownBays : otherBays).add(bay.selectBusbar(plan.getStudy()));
@@ -122,7 +122,7 @@ final class RestorationPlanner {
         }
     }
 
-    private boolean isCircuitIsolated(Bay bay) {
+    private boolean isCircuitIsolated(SwitchingBay bay) {
         int last = bay.getLastSwitch();
         return graph.isDisconnector(last)
                 && !graph.isClosed(last)
@@ -130,7 +130,7 @@ final class RestorationPlanner {
     }
 
     /** Returns a bay for each end that neither the normal nor the present positions connect to another circuit. */
-    private List<Bay> findNormallyOpenBays() {
+    private List<SwitchingBay> findNormallyOpenBays() {
         IntSet nodes = equipment.getNodes();
         return nodes.intStream()
                 .filter(end -> graph.collectSwitchgear(
@@ -138,7 +138,7 @@ final class RestorationPlanner {
                         .intStream()
                         .noneMatch(node -> !nodes.contains(node) && graph.isCircuitTerminal(node)))
                 .boxed()
-                .flatMap(end -> Stream.ofNullable(Bay.findNearestBay(graph, end, nodes)))
+                .flatMap(end -> Stream.ofNullable(SwitchingBay.findNearestBay(graph, end, nodes)))
                 .toList();
     }
 
@@ -148,7 +148,7 @@ final class RestorationPlanner {
      */
     private IntSet findSwitchedOffBreakers() {
         Restrictions restrictions = plan.getRestrictions();
-        IntSet breakers = new IntLinkedOpenHashSet(Bay.getSwitches(otherBays)
+        IntSet breakers = new IntLinkedOpenHashSet(SwitchingBay.getSwitches(otherBays)
                 .filter(device ->
                         graph.isLoadBreaking(device) && graph.isOpen(device) && !restrictions.isReleased(device))
                 .toArray());
@@ -190,7 +190,7 @@ final class RestorationPlanner {
             return false;
         }
         int firstTransferStep = plan.getStepCount();
-        for (Bay bay : transferredBays) {
+        for (SwitchingBay bay : transferredBays) {
             Sequences.tryOptionalClose(
                     plan,
                     bay.getFirstSwitch(),

@@ -8,8 +8,8 @@ import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.PlanMinimizer;
 import io.interlock.core.planning.Restrictions;
 import io.interlock.core.planning.Sequences;
-import io.interlock.core.planning.outage.Equipment;
 import io.interlock.core.planning.outage.IsolationPlanner;
+import io.interlock.core.planning.outage.OutageEquipment;
 import io.interlock.core.planning.supply.Blockers;
 import io.interlock.core.planning.supply.Sectionalizer;
 import io.interlock.core.rules.Reason;
@@ -90,8 +90,8 @@ final class ClearingSequences {
             return false;
         }
         return plan.chooseCheapest(graph.getTerminals(device)
-                        .<BooleanSupplier>mapToObj(
-                                node -> new IsolationPlanner(plan, new Equipment(graph, node), true)::isolateEquipment)
+                        .<BooleanSupplier>mapToObj(node ->
+                                new IsolationPlanner(plan, new OutageEquipment(graph, node), true)::isolateEquipment)
                         .toList())
                 || plan.tryWithOverrides(
                         PlanBuilder.OVERRIDABLE_RULES,
@@ -112,8 +112,8 @@ final class ClearingSequences {
     }
 
     private boolean isolateAndEarth(boolean isFurtherOut) {
-        IsolationPlanner isolation =
-                new IsolationPlanner(plan, new Equipment(graph, plan.getModel().getNode1(device)), isFurtherOut);
+        IsolationPlanner isolation = new IsolationPlanner(
+                plan, new OutageEquipment(graph, plan.getModel().getNode1(device)), isFurtherOut);
         isOwnSwitch = isolation::isOwnSwitch;
         return plan.tryWithOverrides(
                 Set.of(ReasonCode.EARTH_BOUNDARY_LOAD),

@@ -1,7 +1,7 @@
 package io.interlock.modelimport.assembly;
 
 /** What a piece of source equipment becomes in the model. */
-public enum Role {
+public enum EquipmentRole {
     BREAKER,
     LOAD_BREAK_SWITCH,
     DISCONNECTOR,

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param scheduledTimeNs when the request was due; it was not sent earlier
  * @param reply null if the request failed with {@code httpStatus}
  */
-public record Exchange(
+public record TimedExchange(
         Purpose purpose,
         String user,
         Request request,

@@ -4,14 +4,14 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /** A reusable breadth-first search over {@link Wiring}, whose cost depends only on the nodes that it visits. */
-final class Traversal {
+final class ConductorSearch {
     private final Wiring wiring;
     private final boolean[] isVisited;
     private final int[] queue;
     private int expandedCount;
     private int visitedCount;
 
-    Traversal(Wiring wiring) {
+    ConductorSearch(Wiring wiring) {
         this.wiring = wiring;
         isVisited = new boolean[wiring.nodeCount];
         queue = new int[wiring.nodeCount];
@@ -29,7 +29,7 @@ final class Traversal {
     }
 
     /** Searches from both nodes in turn, so that the cost of a negative answer is that of the smaller component. */
-    boolean findPath(int firstNode, int secondNode, IntPredicate isConducting, Traversal opposite) {
+    boolean findPath(int firstNode, int secondNode, IntPredicate isConducting, ConductorSearch opposite) {
         startAt(firstNode);
         opposite.startAt(secondNode);
         while (expandedCount < visitedCount && opposite.expandedCount < opposite.visitedCount) {

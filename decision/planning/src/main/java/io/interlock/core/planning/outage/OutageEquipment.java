@@ -7,11 +7,11 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
 /** What a plan takes out of service or returns: nodes that no switch separates. */
-public final class Equipment {
+public final class OutageEquipment {
     private final NodeGraph graph;
     private final IntSet nodes;
 
-    public Equipment(NodeGraph graph, int node) {
+    public OutageEquipment(NodeGraph graph, int node) {
         this.graph = graph;
         nodes = graph.collectEquipment(node);
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param start the node at the first switch
  * @param end the node after the last switch
  */
-record Bay(int start, IntList switches, int end) {
+record SwitchingBay(int start, IntList switches, int end) {
     /** A route closes as few switches as possible; among equals, it prefers the normal positions. */
     private static final int NORMAL_CLOSE_COST = 10;
 
@@ -27,12 +27,12 @@ record Bay(int start, IntList switches, int end) {
     private static final int EARTHED_NODE_COST = 1_000;
 
     /** Follows the normally closed switches from {@code start} through {@code firstSwitch}. */
-    static Bay followNormalSwitches(NodeGraph graph, int start, int firstSwitch) {
+    static SwitchingBay followNormalSwitches(NodeGraph graph, int start, int firstSwitch) {
         return followSwitches(graph, start, firstSwitch, graph::isNormallyClosed);
     }
 
     /** Returns the bay on the cheapest route from {@code start} to another circuit, or null if there is none. */
-    static @Nullable Bay findNearestBay(NodeGraph graph, int start, IntSet equipmentNodes) {
+    static @Nullable SwitchingBay findNearestBay(NodeGraph graph, int start, IntSet equipmentNodes) {
         RouteSearch.EdgeCost costs = (device, fromNode, toNode) -> {
             if (equipmentNodes.contains(toNode)) {
                 return RouteSearch.IMPASSABLE;
@@ -51,7 +51,7 @@ record Bay(int start, IntList switches, int end) {
     }
 
     /** A bay ends at a junction, at a circuit, or one disconnector after its breaker. */
-    private static Bay followSwitches(NodeGraph graph, int start, int firstSwitch, IntPredicate isMember) {
+    private static SwitchingBay followSwitches(NodeGraph graph, int start, int firstSwitch, IntPredicate isMember) {
         IntList switches = IntArrayList.of(firstSwitch);
         int node = graph.getOtherTerminal(firstSwitch, start);
         while (!graph.isCircuitTerminal(node) && !graph.isJunction(node)) {
@@ -65,10 +65,10 @@ record Bay(int start, IntList switches, int end) {
             switches.add(next[0]);
             node = graph.getOtherTerminal(next[0], node);
         }
-        return new Bay(start, switches, node);
+        return new SwitchingBay(start, switches, node);
     }
 
-    static IntStream getSwitches(List<Bay> bays) {
+    static IntStream getSwitches(List<SwitchingBay> bays) {
         return bays.stream().flatMapToInt(bay -> bay.switches().intStream());
     }
 
@@ -84,7 +84,7 @@ record Bay(int start, IntList switches, int end) {
      * Returns this bay with the busbar selector to use in place of its last switch: one that is closed already, or one to
      * an energized busbar if the normal busbar is isolated.
      */
-    Bay selectBusbar(Study study) {
+    SwitchingBay selectBusbar(Study study) {
         NodeGraph graph = study.getGraph();
         int selector = getLastSwitch();
         if (!graph.isDisconnector(selector) || graph.isClosed(selector)) {
@@ -102,7 +102,7 @@ record Bay(int start, IntList switches, int end) {
                 .mapToObj(device -> {
                     IntList replaced = new IntArrayList(switches);
                     replaced.set(switches.size() - 1, device);
-                    return new Bay(start, replaced, graph.getOtherTerminal(device, bayNode));
+                    return new SwitchingBay(start, replaced, graph.getOtherTerminal(device, bayNode));
                 })
                 .findFirst()
                 .orElse(this);
