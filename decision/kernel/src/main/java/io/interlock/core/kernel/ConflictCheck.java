@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the outstanding permits that one command may endanger, by the table of conflicts in docs/permits.md. */
 final class ConflictCheck {
     /** The search for a region of {@link Influence} may cost about as much as the proofs that it can save. */
-    private static final int INFLUENCE_STEPS_PER_QUESTION = 128;
+    private static final int INFLUENCE_STEPS_PER_QUESTION = 64;
 
-    private static final int MAX_INFLUENCE_STEPS = 8_192;
+    private static final int MAX_INFLUENCE_STEPS = 2_048;
 
     private final Command command;
     private final Facts facts;

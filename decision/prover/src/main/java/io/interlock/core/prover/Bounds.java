@@ -80,7 +80,7 @@ final class Bounds {
                 && budget.checkCut(worlds, List.of(), new Step.Cut(atom, true), stepLimit) == Truth.TRUE;
         PathFinder.Result result = isCutFromTarget
                 ? new PathFinder.Result(PathFinder.Outcome.TARGET_EXHAUSTED)
-                : findPath(atom, literal.isPositive() ? possibleBound : Truth.TRUE, stepLimit, budget);
+                : budget.findPath(worlds, atom, literal.isPositive() ? possibleBound : Truth.TRUE, stepLimit);
         attempt.stepLimit = stepLimit;
         attempt.isComplete = result.outcome() != PathFinder.Outcome.LIMIT_REACHED;
         if (attempt.isComplete && result.isFound() != literal.isPositive()) {
@@ -88,17 +88,6 @@ final class Bounds {
                     ? new Step.Path(atom, result.edges())
                     : new Step.Cut(atom, result.outcome() == PathFinder.Outcome.TARGET_EXHAUSTED);
         }
-    }
-
-    private PathFinder.Result findPath(Atom atom, Truth bound, long stepLimit, Budget budget) {
-        PathFinder.Result path = workspace.pathCache().findPath(worlds, atom, bound);
-        if (path == null) {
-            path = budget.findPath(worlds, atom, bound, stepLimit);
-            if (path.isFound() && stepLimit > FIRST_STEP_LIMIT) {
-                workspace.pathCache().putPath(atom, path);
-            }
-        }
-        return path;
     }
 
     Attempt searchDomain(Domain domain, long stepLimit, Budget budget) {
