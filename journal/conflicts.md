@@ -1,5 +1,7 @@
 # Finding the permits that a command conflicts with
 
+[Proofs](proofs.md) have replaced this design.
+
 A command must not make an outstanding permit gain a violation. With 10,000 permits, it cannot recheck them all.
 
 ## Rejected on paper: a stored proof for each permit

@@ -1,5 +1,7 @@
 # Connectivity under 150,000 changes a second
 
+[Proofs](proofs.md) have replaced this design.
+
 A check asks a few dozen reachability questions in six views of the network. A storm brings 2,500 position changes for
 each command.
 

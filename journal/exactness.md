@@ -1,5 +1,7 @@
 # Exact verdicts without enumerating worlds
 
+[Proofs](proofs.md) have replaced this design.
+
 A rule is violated if some world violates it, and one silent station has about 2^90 worlds. Reachability in the certain
 and the possible graph bounds each rule soundly. The bounds are too coarse when a rule needs several paths that exclude
 each other, and above all for conflicts, which compare two frames of one world.

@@ -235,9 +235,11 @@ final class FormulaTree {
                         && operand.operands == null) {
                     continue;
                 }
-                // A domain can be as large as the grid, so its search stays a round behind the undecided operands before it.
-boolean lags = result == Truth.UNCERTAIN && operand.formula instanceof Quantifier && operand.operands == null;
-Truth operandValue = operand.evaluateWithin(scope, lags ? stepLimit / Bounds.LIMIT_FACTOR : stepLimit);
+                // A domain can be as large as the grid, so its search stays a round behind the undecided operands
+                // before it.
+                boolean lags =
+                        result == Truth.UNCERTAIN && operand.formula instanceof Quantifier && operand.operands == null;
+                Truth operandValue = operand.evaluateWithin(scope, lags ? stepLimit / Bounds.LIMIT_FACTOR : stepLimit);
                 if (operandValue == Truth.of(!isAll)) {
                     return operandValue;
                 }

@@ -164,7 +164,13 @@ public final class Influence {
             return UNBOUNDED;
         }
         int features = Feature.NONE;
-        for (int node : nodes.toIntArray()) { if (worlds.hasFeature(open, node, ~features, Truth.UNCERTAIN)) { for (int feature = 1; feature <= Feature.LAST; feature *= 2) { features |= worlds.hasFeature(open, node, feature, Truth.UNCERTAIN) ? feature : 0; } } }
+        for (int node : nodes.toIntArray()) {
+            if (worlds.hasFeature(open, node, ~features, Truth.UNCERTAIN)) {
+                for (int feature = 1; feature <= Feature.LAST; feature *= 2) {
+                    features |= worlds.hasFeature(open, node, feature, Truth.UNCERTAIN) ? feature : 0;
+                }
+            }
+        }
         // An unknown point may read CLOSED or LIVE in retained readings.
         return new Region(new IntOpenHashSet(nodes), Feature.addSpecialCases(features));
     }

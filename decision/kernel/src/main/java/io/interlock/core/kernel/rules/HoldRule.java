@@ -81,7 +81,9 @@ record HoldRule() implements Rule {
                 not(zone.reaches(node, SOURCE | UNHELD_LOAD)),
                 anyOf(
                         not(zone.reaches(node, LOAD)),
-                        Formula.withShortcut(frame.reaches(node, HELD_LOAD), frame.exists(node, HELD_LOAD, SOURCE | UNHELD_LOAD, lacksSeparableLoad))));
+                        Formula.withShortcut(
+                                frame.reaches(node, HELD_LOAD),
+                                frame.exists(node, HELD_LOAD, SOURCE | UNHELD_LOAD, lacksSeparableLoad))));
     }
 
     private static Formula reachesHold(Frame frame, int node, RuleScope scope) {
