@@ -50,4 +50,5 @@ cores. In the shorter one, the replicas needed 5 s after their start to elect a 
 - Each STARTDT queues the whole event buffer, so toggling data transfer was cheap for a master and costly for the gateway. It now
   counts as 100 frames.
 - With the repeat check and the deadline removed, a fault check of 12 stations and 8 faults reported 74 repeats, but no late
-  execution. Its bound includes the RTU's select timeout, so the deadline rests on `ScadaProxyTest`.
+  execution. A fault that silences a gateway cancels its selections, so few executes can arrive late. `DELAY_SCADA_EXECUTES`
+  selects first and then raises the delay gradually. Two of those faults gave 5 late executions without the deadline, and none with it.

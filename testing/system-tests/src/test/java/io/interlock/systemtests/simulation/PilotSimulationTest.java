@@ -81,7 +81,9 @@ class PilotSimulationTest {
         Map<String, Observation> observationByOperation = matchOperations(operations, observations);
         for (FieldEvent.AccidentOccurred accident : accidents) {
             assertThat(listPossibleCauses(cluster, accident)
-                            .flatMap(id -> observationByOperation.get(id).reasons().stream()))
+                            .flatMap(id -> observationByOperation.get(id).reasons().stream()
+                                    .filter(reason -> id.equals(accident.permitId())
+                                            || reason.message().contains(accident.device()))))
                     .as("the reasons against %s", accident)
                     .anyMatch(reason -> !reason.allowsOverride());
         }
