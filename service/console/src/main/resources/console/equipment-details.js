@@ -1,11 +1,10 @@
 // The parts of the side panel that describe equipment, and its tools other than commands.
 
-import { postQuery } from "./api.js";
 import { createActions, findAdministratorObstacle } from "./authority.js";
 import { proposeChange } from "./change-dialog.js";
 import { createBadge, createButton, createElement, createStationLink, formatConstant } from "./dom.js";
 import { isPoint, listTagsOn } from "./equipment.js";
-import { openPlan } from "./schedule-page.js";
+import { openOutagePlan, openSupplyPlan } from "./plan-links.js";
 import { getStationName } from "./station-names.js";
 import { createLastKnownValue } from "./station-status.js";
 import { createAddTagActions, createTagActions, createTagWarning } from "./tag-actions.js";
@@ -87,8 +86,8 @@ export function createLiveState(equipment, state, shownPermit) {
   ];
 }
 
-async function requestPlan(goal, { kind, id, name }) {
-  await openPlan(`Plan: ${formatConstant(goal)} ${name}`, await postQuery("/v1/plans", { goal, equipment: kind, id }));
+function requestPlan(goal, { kind, id }) {
+  openOutagePlan({ goal, equipment: kind, id });
 }
 
 function suspendSensor({ id, name }) {
@@ -108,6 +107,11 @@ export function createTools(equipment) {
         null,
         createButton("Plan isolation", () => requestPlan("ISOLATE_AND_EARTH", equipment)),
         createButton("Plan restoration", () => requestPlan("RESTORE", equipment)),
+      ),
+    equipment.kind === "LOAD" &&
+      createActions(
+        null,
+        createButton("Plan supply", () => openSupplyPlan(equipment.id)),
       ),
     createAddTagActions(equipment),
     equipment.kind === "SENSOR" &&

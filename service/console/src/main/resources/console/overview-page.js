@@ -1,99 +1,185 @@
-// The grid: stations without current data first, then the others by energized island.
+// The grid: the network diagram, beside lists of the stations that need attention.
 
-import { createElement, createStationLink, formatConstant, setChildren } from "./dom.js";
+import { getResource } from "./api.js";
+import { createButton, createElement, createStationLink, setChildren, updateChildren } from "./dom.js";
+import { createPoller } from "./live-data.js";
+import { createNetworkDiagram, describeStation, getIslandColor, getStationState } from "./network-diagram.js";
+import { createFigures, createPageLink, sumField } from "./page-parts.js";
 
-const NOT_FRESH_GROUP = -1;
-const DEAD_GROUP = 0;
+const LAYOUT_TIMEOUT_MS = 30_000;
+const PANEL_INTERVAL_MS = 500;
+const ZOOM_FACTOR = 1.6;
+const GROUP_TITLES = {
+  SILENT: "Silent",
+  DEAD: "Dark",
+  PARTIAL: "Some loads off",
+  UNKNOWN: "Supply unknown",
+  TRIPPED: "With tripped breakers",
+  BAD_READING: "With bad readings",
+  EARTHED: "With earths",
+};
+const COLLATOR = new Intl.Collator(undefined, { numeric: true });
 
-function getGroups(station) {
-  if (station.link !== "FRESH") {
-    return [NOT_FRESH_GROUP];
-  }
-  return station.islands.length > 0 ? station.islands : [DEAD_GROUP];
+/** The layout depends only on the model, so it outlives the page. */
+let layout = null;
+
+/** Returns keys of GROUP_TITLES, and island numbers. */
+function listGroupKeys(station) {
+  const state = getStationState(station);
+  const keys = [
+    state !== "ENERGIZED" && state,
+    state !== "SILENT" && station.unknownLoadCount > 0 && "UNKNOWN",
+    state !== "SILENT" && station.unknownPointCount > 0 && "BAD_READING",
+    station.tripCount > 0 && "TRIPPED",
+    station.hasEarth && "EARTHED",
+  ];
+  return [...new Set(keys.filter(Boolean)), ...station.islands];
 }
 
-function formatGroupTitle(group) {
-  if (group === NOT_FRESH_GROUP) {
-    return "No current data";
-  }
-  return group === DEAD_GROUP ? "Not certainly energized" : `Island ${group}`;
-}
+/** Returns a row of the legend, which lists its stations while it is expanded. */
+function createGroup(key) {
+  let members = [];
+  const count = createElement("strong");
+  const list = createElement("div");
+  const style = GROUP_TITLES[key]
+    ? { "data-state": key }
+    : { "data-state": "ENERGIZED", "data-island": getIslandColor(key) };
+  const element = createElement(
+    "details",
+    { class: "station-group", "data-key": key, ontoggle: renderMembers },
+    createElement("summary", {}, createElement("i", style), GROUP_TITLES[key] ?? `Island ${key}`, " ", count),
+    list,
+  );
 
-function createTile(station) {
-  const isFresh = station.link === "FRESH";
-  const remarks = [
-    `${station.maxKv} kV`,
-    !isFresh && formatConstant(station.link),
-    isFresh && station.unknownPointCount > 0 && `${station.unknownPointCount} unknown`,
-    isFresh && station.unsuppliedLoadCount > 0 && `${station.unsuppliedLoadCount} loads off`,
-    station.hasEarth && "earth",
-  ];
-  const content = [
-    createElement("span", {}, station.name),
-    createElement("small", {}, remarks.filter(Boolean).join(" · ")),
-  ];
-  const tile = createStationLink(content, station.id);
-  tile.className = "tile";
-  tile.title = tile.firstChild.textContent;
-  tile.dataset.color = station.islands.length > 0 ? "ENERGIZED" : "DEAD";
-  if (!isFresh) {
-    tile.dataset.color = "UNDEFINED";
+  function renderMembers() {
+    const createItem = (station) =>
+      createElement(
+        "p",
+        {},
+        createStationLink(station.name, station.id),
+        " ",
+        createElement("small", {}, describeStation(station)),
+      );
+    count.textContent = members.length;
+    element.classList.toggle("muted", members.length === 0);
+    updateChildren(
+      list,
+      element.open && members.sort((first, second) => COLLATOR.compare(first.name, second.name)).map(createItem),
+    );
   }
-  tile.classList.toggle("warning", !isFresh || station.unknownPointCount > 0 || station.unsuppliedLoadCount > 0);
-  tile.classList.toggle("has-earth", station.hasEarth);
-  return tile;
+
+  return {
+    element,
+    setMembers(stations) {
+      members = stations;
+      renderMembers();
+    },
+  };
 }
 
 export function createOverviewPage() {
-  const element = createElement("div", { class: "page" });
-  const entries = new Map();
-  const collator = new Intl.Collator(undefined, { numeric: true });
+  const stations = new Map();
+  const groups = new Map();
+  let lines = new Map();
+  let modelHash = null;
+  let diagram = null;
+  let isPanelOutdated = false;
+  const canvas = createElement("div", { class: "canvas" });
+  const figures = createElement("div", { class: "title" });
+  const groupList = createElement("div");
 
-  function renderGroups() {
-    const members = [...entries.values()]
-      .sort((first, second) => collator.compare(first.station.name, second.station.name))
-      .flatMap((entry) => getGroups(entry.station).map((group, index) => ({ group, tile: entry.tiles[index] })));
-    // Islands are numbered from the largest. Small ones need attention, so they come first.
-    const getRank = (group) => (group > DEAD_GROUP ? 1 / group : group);
-    const sections = [...Map.groupBy(members, (member) => member.group)]
-      .sort(([first], [second]) => getRank(first) - getRank(second))
-      .map(([group, groupMembers]) => [
-        createElement(
-          "h2",
-          {},
-          formatGroupTitle(group),
-          createElement("small", {}, `${groupMembers.length} of ${entries.size} stations`),
-        ),
-        createElement(
-          "div",
-          { class: "tiles" },
-          groupMembers.map((member) => member.tile),
-        ),
-      ]);
-    setChildren(element, sections);
+  function drawAll() {
+    stations.forEach(diagram.showStation);
+    for (const { id } of layout.lines) {
+      diagram.showLine(id, lines.get(id) ?? "ENERGIZED");
+    }
   }
+
+  function renderPanel() {
+    const all = [...stations.values()];
+    const memberships = Map.groupBy(
+      all.flatMap((station) => listGroupKeys(station).map((key) => ({ key, station }))),
+      ({ key }) => key,
+    );
+    const islands = [...memberships.keys()].filter(Number.isInteger).sort((first, second) => first - second);
+    for (const key of [...Object.keys(GROUP_TITLES), ...islands].filter((other) => !groups.has(other))) {
+      groups.set(key, createGroup(key));
+      groupList.append(groups.get(key).element);
+    }
+    for (const [key, group] of groups) {
+      group.element.hidden = !GROUP_TITLES[key] && !memberships.has(key);
+      group.setMembers(memberships.get(key)?.map(({ station }) => station) ?? []);
+    }
+    updateChildren(
+      figures,
+      createFigures({
+        Stations: all.length,
+        Islands: islands.length,
+        "Loads off": sumField(all, "unsuppliedLoadCount"),
+        "Loads unknown": sumField(all, "unknownLoadCount"),
+        Trips: sumField(all, "tripCount"),
+      }),
+    );
+  }
+
+  const poller = createPoller(async () => {
+    if (isPanelOutdated) {
+      isPanelOutdated = false;
+      renderPanel();
+    }
+    if (modelHash && layout?.modelHash !== modelHash) {
+      layout = await getResource("/v1/network-diagram", { timeoutMs: LAYOUT_TIMEOUT_MS });
+    }
+    if (!diagram && layout?.modelHash === modelHash) {
+      diagram = createNetworkDiagram(layout);
+      drawAll();
+      setChildren(canvas, diagram.element);
+    }
+  }, PANEL_INTERVAL_MS);
 
   function applyOverview(overview) {
+    if (overview.modelHash !== modelHash) {
+      modelHash = overview.modelHash;
+      diagram = null;
+      setChildren(canvas, createElement("p", { class: "page muted" }, "Drawing the network…"));
+    }
     if (overview.complete) {
-      entries.clear();
-    }
-    let hasRegrouped = overview.complete;
-    for (const station of overview.stations) {
-      const previous = entries.get(station.id);
-      const tiles = getGroups(station).map(() => createTile(station));
-      entries.set(station.id, { station, tiles });
-      if (previous && String(getGroups(previous.station)) === String(getGroups(station))) {
-        for (const [index, tile] of tiles.entries()) {
-          previous.tiles[index].replaceWith(tile);
-        }
-      } else {
-        hasRegrouped = true;
+      for (const id of lines.keys()) {
+        diagram?.showLine(id, "ENERGIZED");
       }
+      stations.clear();
+      lines = new Map();
     }
-    if (hasRegrouped) {
-      renderGroups();
+    for (const station of overview.stations) {
+      stations.set(station.id, station);
+      diagram?.showStation(station);
     }
+    for (const [id, energization] of Object.entries(overview.lines)) {
+      lines.set(id, energization);
+      diagram?.showLine(id, energization);
+    }
+    isPanelOutdated = true;
   }
 
-  return { element, query: { types: "overview" }, onEvent: (type, data) => type === "overview" && applyOverview(data) };
+  const toolbar = createElement(
+    "div",
+    { class: "toolbar" },
+    figures,
+    createButton("−", () => diagram?.viewport.zoomBy(1 / ZOOM_FACTOR), "repeatable"),
+    createButton("+", () => diagram?.viewport.zoomBy(ZOOM_FACTOR), "repeatable"),
+    createButton("Fit", () => diagram?.viewport.fitArea(layout)),
+  );
+  const panel = createElement(
+    "aside",
+    {},
+    createElement("h2", {}, "Stations"),
+    createElement("p", {}, createPageLink("Plan to restore supply", "plans", { tab: "Supply", scope: "grid" })),
+    groupList,
+    createElement("p", { class: "muted" }, "Positions follow the lines, not geography. Zoom in for names."),
+  );
+  return {
+    element: createElement("div", { class: "split-page grid-page" }, toolbar, canvas, panel),
+    query: { types: "overview" },
+    onEvent: (type, data) => (type === "overview" ? applyOverview(data) : type === "heartbeat" && poller.poll()),
+  };
 }

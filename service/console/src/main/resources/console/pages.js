@@ -5,23 +5,31 @@
 // `onClose()`, and `worksWithoutQuorum` if the page stays usable while there is no current data.
 
 import { createAdministrationPage } from "./administration-page.js";
+import { createAlarmsPage } from "./alarms-page.js";
+import { createCommissioningPage } from "./commissioning-page.js";
 import { createHealthPage } from "./health-page.js";
 import { createHistoryPage } from "./history-page.js";
+import { createOrdersPage } from "./orders-page.js";
 import { createOverridesPage } from "./overrides-page.js";
 import { createOverviewPage } from "./overview-page.js";
 import { createPermitsPage } from "./permits-page.js";
-import { createSchedulePage } from "./schedule-page.js";
+import { createPilotPage } from "./pilot-page.js";
+import { createPlansPage } from "./plans-page.js";
 import { createStationPage } from "./station-page.js";
 import { createTagsPage } from "./tags-page.js";
 
 export const PAGES = new Map([
   ["grid", { title: "Grid", create: createOverviewPage }],
   ["station", { create: createStationPage }],
+  ["alarms", { title: "Alarms", create: createAlarmsPage, counter: "unacknowledgedAlarmCount" }],
   ["permits", { title: "Commands", create: createPermitsPage, counter: "inDoubtCount" }],
   ["overrides", { title: "Overrides", create: createOverridesPage, counter: "pendingOverrideCount" }],
   ["tags", { title: "Tags", create: createTagsPage }],
-  ["schedule", { title: "Schedule", create: createSchedulePage }],
+  ["orders", { title: "Orders", create: createOrdersPage }],
+  ["plans", { title: "Plans", create: createPlansPage }],
   ["history", { title: "History", create: createHistoryPage }],
   ["health", { title: "Health", create: createHealthPage, isInMenu: true }],
+  ["commissioning", { title: "Commissioning", create: createCommissioningPage, isInMenu: true }],
+  ["pilot", { title: "Shadow pilot", create: createPilotPage, isInMenu: true }],
   ["administration", { title: "Administration", create: createAdministrationPage, isInMenu: true }],
 ]);

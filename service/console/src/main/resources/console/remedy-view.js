@@ -1,6 +1,7 @@
 // The steps and other actions that would clear the refusal of a CommandFlow.
 
 import { createButton, createElement, createLongList } from "./dom.js";
+import { openRemedyPlan } from "./plan-links.js";
 
 function createSteps({ plan, clearsRefusal }) {
   const createStep = (step, index) => [
@@ -29,7 +30,14 @@ export function createRemedy(flow) {
     { class: "remedy" },
     createElement("h3", {}, "What would clear this"),
     remedy.reasons.length === 0 && createElement("p", {}, "A new request would now be permitted."),
-    remedy.plan && createSteps(remedy),
+    remedy.plan && [
+      createSteps(remedy),
+      createElement(
+        "p",
+        {},
+        createButton("Open as a plan", () => openRemedyPlan(flow.command)),
+      ),
+    ],
     remedy.advice.map((note) => createElement("p", {}, note.message)),
   );
 }

@@ -32,6 +32,10 @@ final class GridSummary {
     private final Coloring coloring;
     private final ComponentLabels components;
     private final BitSet componentsWithDeadSensor = new BitSet();
+
+    /** The components with a source and neither a load nor a line. */
+    private final BitSet sourceStubs = new BitSet();
+
     private final List<StationSummary> stations;
     private final List<Energization> lines;
 
@@ -46,7 +50,13 @@ final class GridSummary {
                 componentsWithDeadSensor.set(components.getLabel(model.getNode1(sensor)));
             }
         }
-        int[] islandNumbers = numberIslands();
+        BitSet componentsWithSource = new BitSet();
+        IntStream.range(0, model.getNodes().size())
+                .filter(node -> !model.getNodeSources(node).isEmpty())
+                .forEach(node -> componentsWithSource.set(components.getLabel(node)));
+        sourceStubs.or(componentsWithSource);
+        Arrays.stream(index.outletNodes).forEach(node -> sourceStubs.clear(components.getLabel(node)));
+        int[] islandNumbers = numberIslands(componentsWithSource);
         stations = IntStream.range(0, links.size())
                 .mapToObj(station -> summarizeStation(station, links.get(station), tripCounts[station], islandNumbers))
                 .toList();
@@ -83,16 +93,14 @@ final class GridSummary {
      * Returns the island number of each component, or 0 unless it has a source and energizes a station. The order is by
      * size, so that a change in a small island does not renumber the large ones.
      */
-    private int[] numberIslands() {
+    private int[] numberIslands(BitSet componentsWithSource) {
         int[] sizes = new int[components.getComponentCount()];
         Arrays.stream(index.stationNodes)
                 .flatMapToInt(Arrays::stream)
                 .forEach(node -> sizes[components.getLabel(node)]++);
-        List<Integer> ranking = IntStream.range(0, model.getNodes().size())
-                .filter(node -> !model.getNodeSources(node).isEmpty())
-                .mapToObj(components::getLabel)
-                .filter(component -> sizes[component] > 0)
-                .distinct()
+        List<Integer> ranking = componentsWithSource.stream()
+                .filter(component -> sizes[component] > 0 && !sourceStubs.get(component))
+                .boxed()
                 .sorted(Comparator.comparingInt(component -> -sizes[component]))
                 .toList();
         int[] numbers = new int[sizes.length];
@@ -106,7 +114,8 @@ final class GridSummary {
         Set<Integer> islands = new TreeSet<>();
         Energization highest = Energization.DEAD;
         for (int node : index.stationNodes[station]) {
-            Energization energization = getEnergization(node);
+            Energization energization =
+                    sourceStubs.get(components.getLabel(node)) ? Energization.DEAD : getEnergization(node);
             highest = energization.compareTo(highest) > 0 ? energization : highest;
             islands.add(islandNumbers[components.getLabel(node)]);
         }

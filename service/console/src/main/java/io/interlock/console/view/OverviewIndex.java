@@ -26,6 +26,9 @@ final class OverviewIndex {
     /** One end of each line, in model order. */
     final int[] lineNodes;
 
+    /** The nodes with a customer load or a line end. A source that reaches none supplies nothing. */
+    final int[] outletNodes;
+
     private OverviewIndex(GridModel model) {
         List<Branch> lines = model.getDefinition().lines();
         BitSet lineEnds = findEnds(model, lines);
@@ -42,6 +45,10 @@ final class OverviewIndex {
                         .findFirst()
                         .orElse(new int[0]))
                 .toArray(int[][]::new);
+        outletNodes = IntStream.range(0, model.getNodes().size())
+                .filter(node ->
+                        lineEnds.get(node) || !model.getNodeCustomers(node).isEmpty())
+                .toArray();
         lineNodes = lines.stream()
                 .mapToInt(line -> model.getNodes().requireIndex(line.nodes().getFirst()))
                 .toArray();

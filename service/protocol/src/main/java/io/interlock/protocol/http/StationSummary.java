@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One station in the grid overview.
  *
- * @param energization the highest among its busbars and loads; null from a 1.0.0 replica
+ * @param energization the highest among its busbars and loads, ignoring sources that reach no load or line;
+ *     null from a 1.0.0 replica
  * @param islands the islands with a source that certainly energize them, numbered from 1 in order of decreasing size
  * @param unsuppliedLoadCount the customer loads that are dead
  * @param unknownLoadCount the customer loads whose supply depends on an unknown reading

@@ -30,6 +30,28 @@ abstract class AbstractConsoleCases {
         browser.signIn(cluster.getUrl("r1"), cluster.getClusterFile().getToken("operator1"));
     }
 
+    void pasteSchedule(String rows) {
+        browser.clickButton("Paste rows…");
+        browser.typeText("textarea", rows);
+        browser.clickButton("Check");
+    }
+
+    void storeOrder() {
+        browser.clickButton("Store as order…");
+        browser.clickButton("Store");
+    }
+
+    void runOrder() {
+        browser.clickButton("Start");
+        runRemainingSteps();
+    }
+
+    void runRemainingSteps() {
+        browser.clickButton("Run all steps…");
+        browser.clickButton("Run all steps");
+        browser.waitForText("aside", "All steps are completed.");
+    }
+
     void switchUser(String user) {
         browser.signInAgain(cluster.getClusterFile().getToken(user));
     }

@@ -60,4 +60,10 @@ class ConsoleTest {
 
     @Nested
     class Administration extends AdministrationCases {}
+
+    @Nested
+    class Orders extends OrderCases {}
+
+    @Nested
+    class Restoration extends RestorationCases {}
 }

@@ -3,7 +3,6 @@ package io.interlock.systemtests.controlroom;
 import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.client.Session;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,6 +18,8 @@ abstract class SwitchingCases extends AbstractConsoleCases {
     void earthsATappedLineOnlyWhileItsRemoteEndsAreFresh() {
         browser.searchElement("L1");
         browser.clickButton("Plan isolation");
+        storeOrder();
+        browser.clickButton("Start");
         // The first six steps open the breaker and the disconnector of each end.
         for (int step = 1; step <= 6; step++) {
             browser.waitForText("aside h2", "Step " + step + ": OPEN");
@@ -76,28 +77,6 @@ abstract class SwitchingCases extends AbstractConsoleCases {
     }
 
     @Test
-    void runsAScheduleThroughAnOverride() {
-        browser.clickElement("nav [href='#schedule']");
-        browser.clickButton("Paste rows…");
-        browser.typeText("textarea", "device,action\nS4.33.F1.Q0,open\nS4.33.F1.Q0,close");
-        browser.clickButton("Check");
-        browser.waitForText(".study", "needs override for step 1");
-        browser.clickButton("Request permit");
-        browser.clickButton("Override…");
-        browser.typeText("[name=justification]", "agreed" + Keys.ENTER);
-        browser.waitForElement(".override [data-value=REQUESTED]");
-        Session approver = cluster.openSession("operator2");
-        approver.approveOverride(approver.listOverrides().join().getFirst().id())
-                .join();
-        browser.clickButton("Request with override");
-        browser.clickButton("Dispatch");
-        browser.waitForText("aside h2", "Step 2: CLOSE");
-        browser.clickButton("Request permit");
-        browser.clickButton("Dispatch");
-        browser.waitForText("aside", "All steps are completed.");
-    }
-
-    @Test
     void showsNoColorsWithoutAQuorum() {
         browser.searchElement(EARTHING_SWITCH);
         List.of("r2", "r3").forEach(id -> cluster.sendSignal(id, "STOP"));
@@ -119,11 +98,9 @@ abstract class SwitchingCases extends AbstractConsoleCases {
         browser.clickButton("Request permit");
         browser.waitForElement(".decision ~ [data-code=TAGGED]");
 
-        browser.clickElement("nav [href='#schedule']");
-        browser.clickButton("Paste rows…");
-        browser.typeText("textarea", "Device;Action\nS1.132.L2.Q8;open");
-        browser.clickButton("Check");
-        browser.waitForElement("tbody [data-code=TAGGED]");
+        browser.openPage("orders");
+        pasteSchedule("Device;Action\nS1.132.L2.Q8;open");
+        browser.waitForElement(".refused-step [data-code=TAGGED]");
 
         Map.of("history", "Work order 17", "health", "leader", "administration", "Proposed changes", "grid", MARKUP)
                 .forEach((page, text) -> {

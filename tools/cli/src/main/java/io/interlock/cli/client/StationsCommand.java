@@ -25,7 +25,8 @@ public final class StationsCommand extends ClientCommand {
                 .addColumn("LINK", StationSummary::link)
                 .addColumn("ISLANDS", StationSummary::islands)
                 .addColumn("UNKNOWN POINTS", StationSummary::unknownPointCount)
-                .addColumn("UNSUPPLIED LOADS", StationSummary::unsuppliedLoadCount);
+                .addColumn("UNSUPPLIED LOADS", StationSummary::unsuppliedLoadCount)
+                .addColumn("UNKNOWN LOADS", StationSummary::unknownLoadCount);
         return printReply(
                 Session::getOverview,
                 overview -> Stream.concat(

@@ -3,10 +3,12 @@ package io.interlock.server.http.routes;
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
 
+import io.interlock.archive.Archive;
 import io.interlock.archive.DecisionQuery;
 import io.interlock.archive.SwitchEventQuery;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.MovementPage;
+import io.interlock.core.api.Observation;
 import io.interlock.core.api.ObservationPage;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.PilotReport;
@@ -18,8 +20,14 @@ import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
 import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The position history, and the results of shadow mode. */
 final class MovementRoutes {
@@ -55,6 +63,9 @@ final class MovementRoutes {
                         .replyWith(
                                 PilotReport.class,
                                 exchange -> context.readState(exchange, InterlockState::createPilotReport)),
+                addFilters(Route.define(GET, "/v1/observation-export", "Export the observations as CSV, newest first"))
+                        .addQueryParameter("outcome", "PERMITTED or REFUSED.")
+                        .replyWithMedia(List.of(ApiHeaders.CSV), exchange -> exportObservations(context, exchange)),
                 Route.define(GET, "/v1/pilot-export", "Export the pilot report as CSV")
                         .replyWithMedia(
                                 List.of(ApiHeaders.CSV),
@@ -68,9 +79,42 @@ final class MovementRoutes {
                                                                 PilotCsv.formatReport(state.createPilotReport()))))));
     }
 
-    private static Route.Builder addScope(Route.Builder route) {
+    private static CompletableFuture<?> exportObservations(RouteContext context, Exchange exchange) {
+        Outcome outcome = exchange.parseEnumParameter("outcome", Outcome.class);
+        return parseQuery(context, exchange)
+                .thenCompose(query -> context.downloads()
+                        .streamResponse(
+                                exchange,
+                                ApiHeaders.CSV,
+                                () -> context.service()
+                                        .queryArchive(exchange.getUser().name(), archive -> archive),
+                                (archive, output) -> writeObservations(archive, query, outcome, output)));
+    }
+
+    private static void writeObservations(
+            Archive archive, SwitchEventQuery scope, @Nullable Outcome outcome, OutputStream output)
+            throws IOException {
+        Writer writer = new OutputStreamWriter(output, StandardCharsets.UTF_8);
+        writer.write(PilotCsv.OBSERVATION_HEADER);
+        String cursor = null;
+        do {
+            ObservationPage page = archive.searchObservations(
+                    new SwitchEventQuery(scope.station(), scope.device(), DecisionQuery.MAX_LIMIT, cursor), outcome);
+            for (Observation observation : page.observations()) {
+                writer.write(PilotCsv.formatObservation(observation));
+            }
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        writer.flush();
+    }
+
+    private static Route.Builder addFilters(Route.Builder route) {
         return route.addQueryParameter("station", NameFilters.STATION_HELP)
-                .addQueryParameter("device", NameFilters.DEVICE_HELP)
+                .addQueryParameter("device", NameFilters.DEVICE_HELP);
+    }
+
+    private static Route.Builder addScope(Route.Builder route) {
+        return addFilters(route)
                 .addQueryParameter(
                         "limit",
                         "The page size: 1 to %d, default %d.".formatted(DecisionQuery.MAX_LIMIT, DEFAULT_LIMIT))

@@ -1,0 +1,119 @@
+// The requests that change a switching order, each offered only where the service would accept it.
+
+import { downloadFile, getResource, getUser, submitRequest } from "./api.js";
+import { createActions, findOperatorObstacle, hasAuthority } from "./authority.js";
+import { createConfirmedButton, openDialog } from "./dialog.js";
+import { createButton, createElement } from "./dom.js";
+import { isActiveOrder } from "./order-run.js";
+import { formatCount } from "./page-parts.js";
+import { openReversalPlan } from "./plan-links.js";
+import { createAuthorityWarning, formatStepNumbers, listUnauthorizedRows } from "./step-report.js";
+
+async function submitOrderRequest(run, method, suffix, body) {
+  try {
+    await submitRequest(method, run.path + suffix, body);
+  } finally {
+    run.invalidateCheck();
+  }
+}
+
+function findApprovalObstacle({ order, check }) {
+  if (order.author === getUser().name) {
+    return "You wrote this order. A second operator must approve it.";
+  }
+  return check.unauthorizedSteps.length > 0 ? "The approver needs authority for every step." : null;
+}
+
+function findStartObstacle({ order, check, stepNumber }) {
+  if (order.waitsFor.length > 0) {
+    return `It waits for ${formatCount(order.waitsFor.length, "order")}.`;
+  }
+  if (check.unauthorizedSteps.includes(stepNumber)) {
+    return `Step ${stepNumber} is outside your area.`;
+  }
+  return check.report.executable ? null : `Step ${check.report.steps.at(-1).number} is unsafe.`;
+}
+
+function findControlObstacle(run) {
+  const user = getUser();
+  const owner = run.order.operator ?? run.order.author;
+  const isSupervisor =
+    user.roles.includes("SUPERVISOR") && run.listRows().some((row) => hasAuthority(user, row.station));
+  return (
+    findOperatorObstacle() ??
+    (owner === user.name || isSupervisor ? null : `Only ${owner} or a supervisor of its stations can do this.`)
+  );
+}
+
+function createStartButton(run) {
+  const startOrder = (partialAuthority) => submitOrderRequest(run, "POST", "/start", { partialAuthority });
+  const { unauthorizedSteps } = run.check;
+  return unauthorizedSteps.length === 0
+    ? createButton("Start", () => startOrder(false), "primary")
+    : createConfirmedButton("Start", run.order.title, () => startOrder(true), [
+        createAuthorityWarning(unauthorizedSteps),
+      ]);
+}
+
+async function openHandoverDialog(run) {
+  const rows = run.listRows().slice((run.stepNumber ?? run.order.completedStepCount + 1) - 1);
+  const listMissingSteps = (user) => listUnauthorizedRows(rows, user).map((row) => row.number);
+  const users = (await getResource("/v1/users")).filter(
+    (user) => user.name !== run.order.operator && hasAuthority(user, rows[0].station),
+  );
+  if (users.length === 0) {
+    throw new Error(`No other operator has authority for step ${rows[0].number}.`);
+  }
+  const describeUser = (user) =>
+    listMissingSteps(user).length > 0
+      ? `${user.name} (no authority for ${formatStepNumbers(listMissingSteps(user))})`
+      : user.name;
+  const options = Object.fromEntries([
+    ["", "Select an operator"],
+    ...users.map((user) => [user.name, describeUser(user)]),
+  ]);
+  const field = { name: "operator", label: "New operator", required: true, options };
+  openDialog(`Hand over: ${run.order.title}`, [field], "Hand over", ({ operator }) => {
+    const partialAuthority = listMissingSteps(users.find((user) => user.name === operator)).length > 0;
+    return submitOrderRequest(run, "POST", "/handover", { operator, partialAuthority });
+  });
+}
+
+/** Returns the action that advances an order which has been checked and has not started. */
+export function createStageAction(run) {
+  return run.order.state === "READY"
+    ? createActions(findOperatorObstacle() ?? findStartObstacle(run), createStartButton(run))
+    : createActions(
+        findOperatorObstacle() ?? findApprovalObstacle(run),
+        createButton("Approve", () => submitOrderRequest(run, "POST", "/approve"), "primary"),
+      );
+}
+
+export function createOrderTools(run, printOrder) {
+  const { order } = run;
+  const isReversible = (isActiveOrder(order) && !order.operator) || order.steps.some((step) => step.completion?.moved);
+  const cancellationNote = createElement(
+    "p",
+    {},
+    "The orders that wait for it are cancelled too. No switch moves back.",
+  );
+  return [
+    createActions(
+      null,
+      createButton("Print", printOrder),
+      createButton("Export CSV", () => downloadFile(`${run.path}/export`, `order-${order.id}.csv`)),
+    ),
+    createActions(
+      isReversible ? null : "Nothing has moved.",
+      createButton("Reverse", () => openReversalPlan(order)),
+    ),
+    isActiveOrder(order) &&
+      createActions(
+        findControlObstacle(run),
+        order.state === "IN_PROGRESS" && createButton("Hand over…", () => openHandoverDialog(run)),
+        createConfirmedButton("Cancel order", order.title, () => submitOrderRequest(run, "DELETE", ""), [
+          cancellationNote,
+        ]),
+      ),
+  ];
+}

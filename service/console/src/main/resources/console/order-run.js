@@ -1,0 +1,188 @@
+// Follows one switching order: its progress, the check of its remaining steps, and the command of its next step.
+
+import { encodePath, getResource, getUser } from "./api.js";
+import { CommandFlow, isOutstanding } from "./command-flow.js";
+import { resolveElement } from "./element-names.js";
+import { createPoller } from "./live-data.js";
+import { STUDY_OPTIONS } from "./step-report.js";
+
+const CHECK_INTERVAL_MS = 1500;
+const MAX_STATION_LOOKUPS_PER_LOAD = 40;
+
+export function isActiveOrder(order) {
+  return !["COMPLETED", "CANCELLED"].includes(order.state);
+}
+
+export class OrderRun {
+  order = null;
+  /** Null if the order has ended, or if `error` says why it cannot be checked. */
+  check = null;
+  error = null;
+  /** The command of step `stepNumber`, while the user is the order's operator. */
+  flow = null;
+  stepNumber = null;
+  /** Whether steps are dispatched without confirmation. */
+  isAutomatic = false;
+  stopReason = null;
+  #stationByDevice = new Map();
+  #poller = createPoller(() => this.#reloadOrder(), CHECK_INTERVAL_MS);
+
+  constructor(orderId, onChange) {
+    this.path = encodePath`/v1/orders/${orderId}`;
+    this.onChange = onChange;
+  }
+
+  invalidateCheck() {
+    this.#poller.invalidate();
+  }
+
+  refreshState() {
+    this.flow?.refreshState();
+    this.#poller.poll();
+  }
+
+  /** Returns each step with its number, its station if known, and its `result` in the check. */
+  listRows() {
+    const results = new Map(this.getReport()?.steps.map((result) => [result.number, result]));
+    return this.order.steps.map((step, index) => ({
+      ...step,
+      number: index + 1,
+      station: this.#stationByDevice.get(step.device),
+      result: results.get(index + 1),
+    }));
+  }
+
+  /** Returns null while the next step has its permit, which the check would report as a conflict. */
+  getReport() {
+    const permit = this.flow?.permit;
+    return isOutstanding(permit) || permit?.state === "COMPLETED" ? null : this.check?.report;
+  }
+
+  /** Returns why the next step cannot be dispatched without the operator's attention, or null. */
+  findAutomaticObstacle() {
+    if (!this.check) {
+      return this.error ?? "The order has ended.";
+    }
+    const { report, unauthorizedSteps } = this.check;
+    if (!report.executable) {
+      return `Step ${report.steps.at(-1).number} is unsafe.`;
+    }
+    if (unauthorizedSteps.includes(this.stepNumber)) {
+      return `Step ${this.stepNumber} is outside your area. Hand the order over.`;
+    }
+    const lacksOverride = report.steps[0]?.needsOverride && this.flow?.override?.state !== "APPROVED";
+    return lacksOverride ? `Step ${this.stepNumber} needs an override.` : null;
+  }
+
+  runAllSteps() {
+    this.isAutomatic = true;
+    this.stopReason = null;
+    if (this.#hasStepFailed()) {
+      this.flow.applyReply({ decision: null, permit: null });
+    }
+    this.invalidateCheck();
+    this.onChange();
+  }
+
+  stopRunning(reason = null) {
+    if (this.isAutomatic) {
+      this.isAutomatic = false;
+      this.stopReason = reason;
+      this.onChange();
+    }
+  }
+
+  #hasStepFailed() {
+    const { decision, permit } = this.flow ?? {};
+    return Boolean(decision) && !isOutstanding(permit) && permit?.state !== "COMPLETED";
+  }
+
+  async #reloadOrder() {
+    const wasStepCompleted = this.flow?.permit?.state === "COMPLETED";
+    if (!this.order || isActiveOrder(this.order)) {
+      await this.#loadCheck();
+      this.#selectStep(wasStepCompleted);
+      this.onChange();
+    }
+    if (this.isAutomatic) {
+      await this.#continueRunning().catch((error) => this.stopRunning(error.message));
+    }
+    await this.#lookUpStations();
+  }
+
+  async #loadCheck() {
+    try {
+      this.check = await getResource(`${this.path}/check`, STUDY_OPTIONS);
+      this.error = null;
+    } catch (error) {
+      this.check = null;
+      this.error = error.message;
+    }
+    // The check of an ended order fails, or lacks the steps.
+    const hasSteps = this.check && isActiveOrder(this.check.order);
+    this.order = hasSteps ? this.check.order : await getResource(this.path).catch(() => this.order);
+    if (this.order && !isActiveOrder(this.order)) {
+      Object.assign(this, { check: null, error: null, isAutomatic: false, stopReason: null });
+    }
+    for (const { step, station } of this.check?.report.steps ?? []) {
+      this.#stationByDevice.set(step.device, station);
+    }
+  }
+
+  /** A check that began before the step's permit completed may predate the step, and therefore does not end it. */
+  #selectStep(wasStepCompleted) {
+    const isOperator = this.order?.state === "IN_PROGRESS" && this.order.operator === getUser().name;
+    if (isOperator && !this.getReport() && !wasStepCompleted) {
+      return;
+    }
+    const next = this.check?.report.steps[0];
+    if (wasStepCompleted && next?.number === this.stepNumber) {
+      this.stopRunning(`The device of step ${next.number} has left its position.`);
+    }
+    if (!isOperator || !next) {
+      this.flow = null;
+    } else if (!this.flow || wasStepCompleted || next.number !== this.stepNumber) {
+      this.flow = this.#createFlow(next);
+    }
+    this.stepNumber = next?.number;
+  }
+
+  #createFlow({ step, station }) {
+    let permitState;
+    const flow = new CommandFlow({ ...step, station, orderId: this.order.id }, () => {
+      if (flow.permit?.state !== permitState) {
+        permitState = flow.permit?.state;
+        this.invalidateCheck();
+      }
+      this.onChange();
+    });
+    return flow;
+  }
+
+  async #continueRunning() {
+    const { flow } = this;
+    if (this.order.operator !== getUser().name) {
+      this.stopRunning(`The order has passed to ${this.order.operator}.`);
+    } else if (this.#hasStepFailed() || ["ISSUED", "IN_DOUBT"].includes(flow?.permit?.state)) {
+      this.stopRunning(`Step ${this.stepNumber} has not completed.`);
+    } else if (this.error || (!flow?.permit && this.findAutomaticObstacle())) {
+      this.stopRunning(this.findAutomaticObstacle());
+    } else if (flow && !flow.decision) {
+      await flow.requestPermit(true);
+    }
+  }
+
+  /** The check names only the stations of the steps that it reaches. */
+  async #lookUpStations() {
+    const devices = [...new Set(this.order?.steps.map((step) => step.device))]
+      .filter((device) => !this.#stationByDevice.has(device))
+      .slice(0, MAX_STATION_LOOKUPS_PER_LOAD);
+    for (const device of devices) {
+      const element = await resolveElement(["SWITCH"], device).catch(() => null);
+      this.#stationByDevice.set(device, element?.station);
+    }
+    if (devices.length > 0) {
+      this.onChange();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+// A checked list of steps that can be stored as a switching order. Only an order can be run.
+
+import { submitRequest } from "./api.js";
+import { createActions, findOperatorObstacle } from "./authority.js";
+import { openDialog } from "./dialog.js";
+import { createButton, createElement, createLongList, formatConstant, setChildren } from "./dom.js";
+import { createLiveTable } from "./live-table.js";
+import { createNote, formatUrl } from "./page-parts.js";
+import {
+  createAuthorityWarning,
+  createConclusion,
+  createVerdict,
+  listReportRows,
+  listUnauthorizedRows,
+  STEP_COLUMNS,
+} from "./step-report.js";
+
+const MAX_TITLE_LENGTH = 256;
+/** The number of elements that the message of a plan's note names. */
+const NAMED_ELEMENT_COUNT = 10;
+
+export const APPROVAL_FIELD = {
+  name: "requireApproval",
+  label: "Require a second operator's approval",
+  type: "checkbox",
+};
+
+function openStoreDialog(title, steps) {
+  const titleField = {
+    name: "title",
+    label: "Title",
+    required: true,
+    maxlength: MAX_TITLE_LENGTH,
+    value: title.slice(0, MAX_TITLE_LENGTH),
+  };
+  openDialog("Store as a switching order", [titleField, APPROVAL_FIELD], "Store", async (values) => {
+    const request = { title: values.title, steps, requireApproval: Boolean(values.requireApproval) };
+    const { id } = await submitRequest("POST", "/v1/orders", request);
+    location.hash = formatUrl("orders", { id });
+  });
+}
+
+/** `details` is shown between the conclusion of `report` and its steps. */
+export function createScheduleView(title, report, details) {
+  const rows = listReportRows(report);
+  const steps = report.steps.map((result) => result.step);
+  const table = createLiveTable("Steps", { ...STEP_COLUMNS, Check: createVerdict }, () => rows, {
+    isCurrentRow: (row) => !report.executable && row === rows.at(-1),
+  });
+  table.reloadRows();
+  return [
+    createConclusion(report),
+    createAuthorityWarning(listUnauthorizedRows(rows).map((row) => row.number)),
+    details,
+    createActions(
+      report.executable ? findOperatorObstacle() : "Each step must be safe or overridable.",
+      createButton("Store as order…", () => openStoreDialog(title, steps), "primary"),
+    ),
+    table.element,
+  ];
+}
+
+/** Returns a section with the `notes` of a plan, and all the elements that each one concerns. */
+export function createPlanNotes(title, notes) {
+  const createPlanNote = ({ kind, message, ids }) =>
+    createNote(
+      createElement("small", {}, `${formatConstant(kind)}: `),
+      message,
+      ids.length > NAMED_ELEMENT_COUNT &&
+        createElement(
+          "details",
+          {},
+          createElement("summary", {}, `All ${ids.length} ids`),
+          createLongList(ids, Infinity),
+        ),
+    );
+  return notes.length > 0 && createElement("section", {}, createElement("h2", {}, title), notes.map(createPlanNote));
+}
+
+/**
+ * Returns a section that shows the content which `compute(refresh)` resolves to, or else only its error. The button
+ * `refreshLabel` computes it again.
+ */
+export function createStudy(title, refreshLabel, compute) {
+  const content = createElement("div", { class: "study-content" });
+  let runCount = 0;
+  async function refresh() {
+    const runNumber = ++runCount;
+    setChildren(content, createElement("p", { class: "muted" }, "Computing…"));
+    const result = await compute(refresh).catch((error) =>
+      createElement("p", { class: "reason", role: "alert" }, error.message),
+    );
+    if (runNumber === runCount) {
+      setChildren(content, result);
+    }
+  }
+  refresh();
+  const heading = createElement(
+    "div",
+    { class: "heading" },
+    createElement("h1", {}, title),
+    createButton(refreshLabel, refresh),
+  );
+  return createElement("section", {}, heading, content);
+}
+
+export function createStudyPage(...content) {
+  return { element: createElement("div", { class: "page" }, content), query: { types: "heartbeat" }, onEvent() {} };
+}

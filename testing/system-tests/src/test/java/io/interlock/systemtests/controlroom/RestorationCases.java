@@ -1,0 +1,69 @@
+package io.interlock.systemtests.controlroom;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+
+/** The network diagram, alarms, and the restoration of supply. */
+abstract class RestorationCases extends AbstractConsoleCases {
+    @Test
+    void showsAndRestoresTrippedFeeders() {
+        browser.waitForElement(".markers [data-id=S15][data-state=ENERGIZED]");
+        List.of("S15.33.F1.Q0", "S15.33.F2.Q0")
+                .forEach(id -> cluster.updateField("/devices/" + id, "{'position': 'OPEN'}"));
+        browser.waitForText("[data-id=S15][data-state=PARTIAL]:has(.trip-mark) title", "2 trips · 2 loads off");
+
+        browser.clickElement("nav [href='#alarms']:not([data-count='0'])");
+        browser.typeText("[name=text]", "s15. ");
+        browser.waitForElement("tbody:has([data-value=TRIP]):has([data-value=LOADS_LOST])");
+        browser.clickButton("Acknowledge all…");
+        browser.clickButton("Acknowledge all");
+        browser.waitForText("main h2", "none");
+        browser.clickButton("Uncommanded movements");
+        browser.waitForText("tbody", "OPEN S15.33.F2.Q0");
+        browser.saveScreenshot("uncommanded-movements");
+        browser.openPage("plans?tab=Releases");
+        browser.waitForText("tbody", "S15.33.F2.Q0tripped");
+        browser.saveScreenshot("releases");
+
+        browser.openPage("plans?tab=Supply&scope=station&name=s15");
+        browser.waitForText("main", "has tripped, and no operator has released it");
+        browser.clickButton("Release all trips…");
+        browser.typeText("[name=justification]", "Patrolled" + Keys.ENTER);
+        browser.clickButton("Store as orders…");
+        browser.clickButton("Store");
+        browser.clickElement("tr:last-child a[href^='#orders?id']");
+        runOrder();
+        browser.openPage("grid");
+        browser.waitForElement(".markers [data-id=S15][data-state=ENERGIZED]:not(:has(.trip-mark))");
+    }
+
+    @Test
+    void marksASilentStationAndClearsAnAlarmWithTwoOperators() {
+        cluster.updateField("/sensors/S18.33.BB1.VT", "{'kv': 0}");
+        cluster.updateField("/stations/S19", "{'silent': true}");
+        try {
+            browser.waitForText("[data-id=S19][data-state=SILENT] title", "3 loads unknown");
+            browser.clickElement(".station-group[data-key=SILENT] summary");
+            browser.waitForElement(".station-group a[href$='id=S19']");
+
+            browser.openPage("alarms?code=VOLTAGE_CONTRADICTS_TOPOLOGY");
+            browser.clickButton("Acknowledge…");
+            browser.clickButton("Acknowledge");
+            signClearing();
+            browser.waitForText("tbody .obstacle", "A second operator must sign.");
+            browser.saveScreenshot("alarms");
+            switchUser("operator2");
+            signClearing();
+            browser.waitForText("main h2", "none");
+        } finally {
+            cluster.updateField("/sensors/S18.33.BB1.VT", "{'kv': 33}");
+            cluster.updateField("/stations/S19", "{'silent': false}");
+        }
+    }
+
+    private void signClearing() {
+        browser.clickButton("Clear…");
+        browser.typeText("[name=justification]", "Fuse failed" + Keys.ENTER);
+    }
+}
