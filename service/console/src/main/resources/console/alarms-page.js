@@ -17,7 +17,7 @@ import {
 } from "./dom.js";
 import { followList } from "./live-data.js";
 import { COMMAND_COLUMNS, createCursorTable, createLiveTable, createTablePage } from "./live-table.js";
-import { createFilters, formatCount, matchesText, STATION_COLUMN } from "./page-parts.js";
+import { createFilters, formatCount, listFilterValues, matchesText, STATION_COLUMN } from "./page-parts.js";
 import { getStationName } from "./station-names.js";
 
 const MAX_ACKNOWLEDGED_COUNT = 1000;
@@ -176,7 +176,7 @@ function createMovementsPage(tabs, parameters) {
   ];
   const applyFilters = () => table.setQuery([["cause", "UNCOMMANDED"], ...listFilterValues(fields, parameters)]);
   applyFilters();
-  return createTablePage("heartbeat", [table], [tabs, createFilters(fields, parameters, applyFilters)]);
+  return createTablePage("heartbeat", [table], [tabs, createFilters(fields, parameters, applyFilters, "change")]);
 }
 
 export function createAlarmsPage({ parameters }) {

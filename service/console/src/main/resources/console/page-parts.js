@@ -53,8 +53,8 @@ export function createFigures(figures) {
   );
 }
 
-/** Returns input `fields` that are bound to `parameters` and the URL. */
-export function createFilters(fields, parameters, onChange) {
+/** Returns input `fields` that are bound to `parameters` and the URL. With `eventType` "change", typing has no effect until it ends. */
+export function createFilters(fields, parameters, onChange, eventType = "input") {
   function applyFilter({ target }) {
     parameters.set(target.name, target.value);
     setPageParameters([...parameters].filter(([, value]) => value));
@@ -62,7 +62,7 @@ export function createFilters(fields, parameters, onChange) {
   }
   return createElement(
     "div",
-    { class: "filters", oninput: applyFilter, onchange: applyFilter },
+    { class: "filters", [`on${eventType}`]: applyFilter },
     fields.map((field) => createField({ ...field, value: parameters.get(field.name) })),
   );
 }

@@ -130,7 +130,7 @@ function createObservationsPage(tabs, parameters) {
     [table],
     [
       createToolbar(tabs, () => downloadFile(`/v1/observation-export?${createQuery()}`, "observations.csv")),
-      createFilters(OBSERVATION_FILTERS, parameters, applyFilters),
+      createFilters(OBSERVATION_FILTERS, parameters, applyFilters, "change"),
     ],
   );
 }
