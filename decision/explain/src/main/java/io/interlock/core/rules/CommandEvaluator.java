@@ -97,6 +97,9 @@ public final class CommandEvaluator {
         Movement movement = Movement.of(model, command);
         ProofSearch search = new ProofSearch(
                 state.getWorkspace(), stepLimit, rule -> modes.getMode(rule, model, movement) == RuleMode.LOCKED);
+        if (loggedProofs != null) {
+            search.enableFullPermitProofs();
+        }
         Prover prover = loggedProofs == null ? search : claim -> selectProof(claim, search, loggedProofs);
         Map<ReasonCode, IntSet> waivers = collectWaivers(overriddenReasons);
         Judgment judgment = state.getKernel().judgeCommand(command, permitId, waivers, modes, prover);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the outstanding permits that one command may endanger, by the table of conflicts in docs/permits.md. */
 final class ConflictCheck {
     /** The search for a region of {@link Influence} may cost about as much as the proofs that it can save. */
-    private static final int INFLUENCE_STEPS_PER_QUESTION = 64;
+    private static final int INFLUENCE_STEPS_PER_PERMIT = 128;
 
     private static final int MAX_INFLUENCE_STEPS = 2_048;
 
@@ -48,13 +48,13 @@ final class ConflictCheck {
     /** Returns the claims without a proof. It omits some only after one that refuses the command. */
     List<Claim> findConflicts(List<ProtectedPermit> candidates) {
         List<Question> questions = new ArrayList<>();
-        candidates.forEach(candidate -> addQuestions(candidate, questions));
-        questions.sort(getSearchOrder());
         Influence influence = new Influence(
                 movement,
                 addPermit(facts),
                 checker.traversal(),
-                Math.min(MAX_INFLUENCE_STEPS, INFLUENCE_STEPS_PER_QUESTION * questions.size()));
+                Math.min(MAX_INFLUENCE_STEPS, INFLUENCE_STEPS_PER_PERMIT * candidates.size()));
+        candidates.forEach(candidate -> addQuestions(candidate, influence, questions));
+        questions.sort(getSearchOrder());
         List<Claim> conflicts = new ArrayList<>();
         for (Question question : questions) {
             Claim conflict = question.obligation().rule().getRule().isDefinedOnOneWorld()
@@ -71,7 +71,7 @@ final class ConflictCheck {
     }
 
     /** Adds the obligations of {@code candidate} that no cached proof covers with the device in either position. */
-    private void addQuestions(ProtectedPermit candidate, List<Question> questions) {
+    private void addQuestions(ProtectedPermit candidate, Influence influence, List<Question> questions) {
         OutstandingCommand permit = candidate.permit;
         if (permit.command().device() == command.device()
                 || (movement.isOpening() && permit.phase() == Phase.OVERDUE)) {
@@ -79,8 +79,15 @@ final class ConflictCheck {
         }
         Facts view = permit.isDispatched() && !movement.isOpening() ? facts : facts.withRetainedReadings(permit);
         Facts withPermit = addPermit(view);
+        boolean usesFootprints = candidate.countCandidacy();
         for (Obligation obligation : candidate.obligations) {
-            if (!obligation.isProven(withPermit) && !candidate.isExemptFrom(obligation.rule(), view)) {
+            if (candidate.isExemptFrom(obligation.rule(), view)) {
+                continue;
+            }
+            boolean isDistant = usesFootprints
+                    && obligation.rule().getRule().isDefinedOnOneWorld()
+                    && !influence.mayAffect(candidate.getFootprint(obligation));
+            if (!isDistant && !obligation.isProven(withPermit)) {
                 questions.add(new Question(permit, obligation, view));
             }
         }
@@ -109,17 +116,15 @@ final class ConflictCheck {
         return gain.isConstant(false) || replaceProof(question) || checker.isProven(claim) ? null : claim;
     }
 
-    /** Tries the simpler claim that the permit still passes, unless it is in a silent station, where few do. */
+    /** Tries the simpler claim that the permit still passes. */
     private boolean replaceProof(Question question) {
         Obligation obligation = question.obligation();
-        return !Status.isSilent(
-                        question.facts().getStatus(question.permit().command().device()))
-                && checker.isProven(new Claim(
-                        Kind.PERMIT_STILL_PASSES,
-                        obligation.rule(),
-                        question.permit(),
-                        addPermit(question.facts()),
-                        obligation.formula()));
+        return checker.isProven(new Claim(
+                Kind.PERMIT_STILL_PASSES,
+                obligation.rule(),
+                question.permit(),
+                addPermit(question.facts()),
+                obligation.formula()));
     }
 
     /** A rule about several worlds is gained if it is violated with a permit for the command, and not without. */

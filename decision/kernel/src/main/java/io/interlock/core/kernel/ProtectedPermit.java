@@ -1,5 +1,6 @@
 package io.interlock.core.kernel;
 
+import io.interlock.core.kernel.logic.Footprint;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.network.Command;
@@ -13,6 +14,7 @@ import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.model.GridModel;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +25,13 @@ final class ProtectedPermit {
     private static final int MAX_SUPPORT_SIZE = 2_048;
 
     private static final int MAX_RENEWAL_INTERVAL = 1_024;
+    private static final int MIN_CANDIDACIES_FOR_FOOTPRINTS = 4;
 
     final OutstandingCommand permit;
     final List<Obligation> obligations;
 
+    private final Map<ReasonCode, Footprint> footprints = new EnumMap<>(ReasonCode.class);
+    private int candidateCount;
     private int renewalInterval = 1;
     private int checksUntilRenewal;
 
@@ -85,6 +90,16 @@ final class ProtectedPermit {
                     && Status.isSilent(facts.withRetainedReadings(permit).getStatus(movement.device()));
         }
         return rule.isOpeningRule() && movement.mayOpenAnOpenDevice(facts);
+    }
+
+    /** Returns whether this permit has been a candidate often enough for the footprints of its rules to pay. */
+    boolean countCandidacy() {
+        candidateCount = Math.min(candidateCount + 1, MIN_CANDIDACIES_FOR_FOOTPRINTS);
+        return candidateCount == MIN_CANDIDACIES_FOR_FOOTPRINTS;
+    }
+
+    Footprint getFootprint(Obligation obligation) {
+        return footprints.computeIfAbsent(obligation.rule(), unused -> new Footprint(obligation.formula()));
     }
 
     boolean isProven(Facts facts) {

@@ -1,6 +1,7 @@
 package io.interlock.core.prover;
 
 import static io.interlock.core.kernel.logic.Formula.not;
+import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.Claim;
 import io.interlock.core.kernel.Prover;
@@ -10,6 +11,7 @@ import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.ReasonCode;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -32,6 +34,7 @@ public final class ProofSearch implements Prover {
     private final Map<ClaimKey, Solution> solutions = new HashMap<>();
     private final Map<Facts, Bounds> boundsByFacts = new HashMap<>();
     private long remainingConflictSteps;
+    private boolean provesPermitsInFull;
 
     private record ClaimKey(
             Claim.Kind kind, ReasonCode rule, @Nullable OutstandingCommand permit) {
@@ -157,7 +160,22 @@ public final class ProofSearch implements Prover {
                 : solution;
     }
 
+    /** Gives every permit a full search for a proof of its own, which another replica may have had in its cache. */
+    public void enableFullPermitProofs() {
+        provesPermitsInFull = true;
+    }
+
     private Solution solveConflict(Claim claim) {
+        if (claim.kind() == Claim.Kind.PERMIT_STILL_PASSES && provesPermitsInFull) {
+            return solveFormula(claim.formula(), claim.facts());
+        }
+        // Few permits in a silent station have a proof of their own.
+        if (claim.kind() == Claim.Kind.PERMIT_STILL_PASSES
+                && Status.isSilent(claim.facts()
+                        .getStatus(requireNonNull(claim.permit()).command().device()))) {
+            return new Solution.Undecided();
+        }
+
         Budget budget = new Budget(
                 workspace,
                 claim.kind() == Claim.Kind.NO_CONFLICT

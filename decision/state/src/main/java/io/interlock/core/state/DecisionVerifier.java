@@ -86,7 +86,12 @@ public final class DecisionVerifier {
             Summary expected = summarizeAnswer(replayed);
             Summary actual = summarizeAnswer(logged);
             if (proof != null && expected.outcome() == Outcome.REFUSED) {
-                return subject + " is " + decision.outcome() + ", but has no valid proof for " + expected.reasons();
+                return subject + " is " + decision.outcome() + ", but has no valid proof for " + expected.reasons()
+                        + ": "
+                        + ((Decision) replayed.receipt().reply())
+                                .reasons().stream()
+                                        .map(reason -> (reason.undecided() ? "(undecided) " : "") + reason.message())
+                                        .collect(Collectors.joining(" "));
             }
             // A search that reaches its work limit may refuse, preempt or omit a further reason, and its work depends
             // on the caches of a replica.

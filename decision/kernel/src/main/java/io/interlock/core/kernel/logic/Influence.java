@@ -3,13 +3,16 @@ package io.interlock.core.kernel.logic;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
+import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Formula.Quantifier;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -17,11 +20,15 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +50,8 @@ public final class Influence {
     private final Map<View, Sides> sidesByView = new EnumMap<>(View.class);
     private final Int2ObjectMap<Sides> startsByKind = new Int2ObjectOpenHashMap<>();
 
+    private final IdentityHashMap<Region, Map<Domain, Region>> approaches = new IdentityHashMap<>();
+
     /** A region around each terminal. */
     private record Sides(Region first, Region second) {}
 
@@ -50,6 +59,15 @@ public final class Influence {
     private record Region(@Nullable IntSet nodes, int features) {
         boolean containsNode(int node) {
             return nodes == null || nodes.contains(node);
+        }
+
+        boolean containsAny(IntList candidates) {
+            for (int index = 0; index < candidates.size(); index++) {
+                if (containsNode(candidates.getInt(index))) {
+                    return true;
+                }
+            }
+            return false;
         }
     }
 
@@ -64,6 +82,18 @@ public final class Influence {
         worlds = new WorldSet(facts);
     }
 
+    /** Returns false only if the {@link Gain} of the formula with {@code footprint} is the constant false. */
+    public boolean mayAffect(Footprint footprint) {
+        for (Literal literal : footprint.literals) {
+            for (Region region : listRegions(literal)) {
+                if ((region.features() & footprint.elementFeatures) != 0 || region.containsAny(footprint.nodes)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Returns false only if {@code atom} never needs a path that enters the device at {@code terminal}. */
     boolean mayEnterDevice(Atom atom, int terminal) {
         Sides starts = getStarts(atom);
@@ -76,24 +106,19 @@ public final class Influence {
     @Nullable
     IntPredicate selectElements(Quantifier quantifier) {
         int feature = quantifier.getDomain().feature();
-        List<Region> regions = new ArrayList<>();
+        Set<Region> regions = Collections.newSetFromMap(new IdentityHashMap<>(4));
         for (Literal literal : quantifier.getSampleLiterals()) {
-            if (literal.isPositive() != movement.isClose()) {
-                continue;
-            }
-            Atom atom = literal.atom();
-            Sides starts = getStarts(atom);
-            // A connection has an end in each region, so the bounded one suffices.
-            for (Region region : atom.isConnection()
-                    ? List.of(starts.first().nodes() == null ? starts.second() : starts.first())
-                    : List.of(starts.first(), starts.second())) {
-                if (region.containsNode(atom.start()) || region.containsNode(atom.target())) {
+            for (Region region : listRegions(literal)) {
+                if (region.containsNode(literal.atom().start())
+                        || region.containsNode(literal.atom().target())) {
                     return element -> true;
                 } else if ((region.features() & feature) != 0) {
                     regions.add(region);
                 }
             }
         }
+        regions.removeIf(region -> !getApproach(region, quantifier.getDomain())
+                .containsNode(quantifier.getDomain().start()));
         GridModel model = worlds.getFacts().getModel();
         return regions.isEmpty()
                 ? null
@@ -104,9 +129,48 @@ public final class Influence {
                                         || region.containsNode(model.getNode2(element)));
     }
 
+    /** Returns regions of which one has an end of {@code literal} if the movement can make it true. */
+    private List<Region> listRegions(Literal literal) {
+        if (literal.isPositive() != movement.isClose()) {
+            return List.of();
+        }
+        Sides starts = getStarts(literal.atom());
+        // A connection has an end in each region, so the bounded one suffices.
+        return literal.atom().isConnection()
+                ? List.of(starts.first().nodes() == null ? starts.second() : starts.first())
+                : List.of(starts.first(), starts.second());
+    }
+
+    /** Returns the starts from which a domain like {@code domain} can have an element in {@code region}. */
+    private Region getApproach(Region region, Domain domain) {
+        Frame frame = Frame.CONDUCTING.withView(domain.frame().view());
+        return approaches
+                .computeIfAbsent(region, unused -> new HashMap<>())
+                .computeIfAbsent(
+                        new Domain(frame, IdIndex.ABSENT, domain.feature(), domain.barrierFeatures()), unused -> {
+                            Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
+                            IntList starts = new IntArrayList(requireNonNull(region.nodes()));
+                            // A disconnector may be reached at its terminal outside the region.
+                            requireNonNull(region.nodes())
+                                    .forEach(node -> IntStream.range(
+                                                    adjacency.getFirstEdge(node), adjacency.getFirstEdge(node + 1))
+                                            .forEach(edge -> starts.add(adjacency.getTarget(edge))));
+                            starts.removeIf(node -> !worlds.hasFeature(frame, node, domain.feature(), Truth.UNCERTAIN));
+                            IntList nodes = new IntArrayList();
+                            return traversal.visitRegion(
+                                            worlds,
+                                            frame,
+                                            starts,
+                                            new Barrier(domain.barrierFeatures(), IntSet.of()),
+                                            stepLimit,
+                                            nodes::add)
+                                    ? new Region(new IntOpenHashSet(nodes), Feature.NONE)
+                                    : UNBOUNDED;
+                        });
+    }
+
     private Sides getStarts(Atom atom) {
-        int kind =
-                (atom.features() << 8) | (atom.frame().view().ordinal() << 1) | (atom.ignoredNodes() == null ? 0 : 1);
+        int kind = atom.getKind();
         Sides starts = startsByKind.get(kind);
         if (starts == null) {
             starts = findStarts(atom.frame().view(), atom.features(), atom.ignoredNodes() != null);
