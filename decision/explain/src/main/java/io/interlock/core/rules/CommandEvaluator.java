@@ -183,20 +183,29 @@ public final class CommandEvaluator {
     private Map<ReasonCode, IntSet> collectWaivers(List<Reason> overriddenReasons) {
         Map<ReasonCode, IntSet> waivers = new EnumMap<>(ReasonCode.class);
         for (Reason reason : overriddenReasons) {
-            IntSet loads = IntOpenHashSet.toSet(reason.loads().stream()
-                    .mapToInt(model.getLoads()::findIndex)
-                    .filter(load -> load != IdIndex.ABSENT));
-            waivers.put(
-                    reason.code(),
-                    IntOpenHashSet.toSet(loads.intStream()
-                            .map(load -> model.getNodes()
-                                    .findIndex(model.getDefinition()
-                                            .loads()
-                                            .get(load)
-                                            .node()))
-                            .filter(node -> loads.containsAll(ReasonFactory.getLoads(model, reason.code(), node)))));
+            waivers.computeIfAbsent(reason.code(), unused -> new IntOpenHashSet())
+                    .addAll(
+                            reason.code().getRule().namesDisconnectors()
+                                    ? findNamedDisconnector(reason)
+                                    : findNamedLoadNodes(reason));
         }
         return waivers;
+    }
+
+    /** The path of {@code reason} ends at its disconnector. An undecided reason has no path and names none. */
+    private IntSet findNamedDisconnector(Reason reason) {
+        return reason.path().isEmpty()
+                ? IntSet.of()
+                : IntSet.of(model.getPoints().findIndex(reason.path().getLast().id()));
+    }
+
+    private IntSet findNamedLoadNodes(Reason reason) {
+        IntSet loads = IntOpenHashSet.toSet(
+                reason.loads().stream().mapToInt(model.getLoads()::findIndex).filter(load -> load != IdIndex.ABSENT));
+        return IntOpenHashSet.toSet(loads.intStream()
+                .map(load -> model.getNodes()
+                        .findIndex(model.getDefinition().loads().get(load).node()))
+                .filter(node -> loads.containsAll(ReasonFactory.getLoads(model, reason.code(), node))));
     }
 
     private @Nullable Reason findBlockingConflict(
@@ -215,7 +224,8 @@ public final class CommandEvaluator {
             Facts current = claim.facts().withCurrentReadings();
             if (!search.isUndecided(claim)
                     && (claim.rule().getRule().isDefinedOnOneWorld()
-                            ? search.holdsForAllUnknowns(joinGains(judgment, claim), current)
+                            ? search.holdsForAllUnknowns(
+                                    joinGains(judgment, claim), current, state.listOutstandingDevices())
                             : claim.rule().isOpeningRule()
                                     && search.solveBriefly(claim.formula(), current) instanceof Solution.Witness)) {
                 return factory.explainConflict(claim, true);

@@ -110,7 +110,7 @@ final class ReasonFactory {
             switch (claim.rule()) {
                 case UNDEFINED_AREA -> reasons.add(explainUndefinedArea(claim, mode));
                 case TAGGED -> reasons.addAll(0, explainHolds(claim));
-                case BYPASS_REMOVAL, DISCONNECTOR_IN_TRAVEL -> reasons.add(explainDisconnector(claim, mode));
+                case BYPASS_REMOVAL, DISCONNECTOR_IN_TRAVEL -> reasons.addAll(explainDisconnectors(claim, mode));
                 default -> reasons.add(explainViolation(claim, mode));
             }
         }
@@ -262,8 +262,26 @@ final class ReasonFactory {
         return nodes;
     }
 
-    private Reason explainDisconnector(Claim claim, RuleMode mode) {
+    /** An override covers only the disconnectors that its reasons name, so an OVERRIDABLE rule gets a reason for each. */
+    private List<Reason> explainDisconnectors(Claim claim, RuleMode mode) {
         Solution solution = search.getSolution(claim);
+        List<Reason> reasons = new ArrayList<>(List.of(explainDisconnector(claim, solution, mode)));
+        IntSet devices = new IntOpenHashSet();
+        while (reasons.getLast().allowsOverride() && solution instanceof Solution.Witness witness) {
+            devices.add(witness.elements().getInt(0));
+            Formula remainder = claim.rule()
+                    .getRule()
+                    .defineViolation(movement, new RuleScope(model, new IntOpenHashSet(devices), IdIndex.ABSENT));
+            solution = search.solveFormula(remainder, claim.facts());
+            if (solution instanceof Solution.Witness) {
+                reasons.add(explainDisconnector(
+                        new Claim(claim.kind(), claim.rule(), null, claim.facts(), remainder), solution, mode));
+            }
+        }
+        return reasons;
+    }
+
+    private Reason explainDisconnector(Claim claim, Solution solution, RuleMode mode) {
         Dependency dependency = analyzeDependency(claim, solution);
         Evidence evidence = solution instanceof Solution.Witness witness
                 ? new EvidencePath(state, movement, dependency)

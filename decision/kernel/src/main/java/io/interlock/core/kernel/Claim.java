@@ -20,8 +20,8 @@ public record Claim(Kind kind, ReasonCode rule, @Nullable OutstandingCommand per
     public enum Kind {
         /** The command does not violate the rule. */
         COMMAND_PASSES,
-        /** The command violates the overridden rule for no load but those of the override. */
-        NO_FURTHER_LOAD,
+        /** The command violates the overridden rule for no load or disconnector but those of the override. */
+        NO_FURTHER_ELEMENT,
         /** For some positions of the permitted devices, the command violates the rule whatever the unknown readings are. */
         INDEPENDENT_OF_UNKNOWNS,
         /** The permit does not violate the rule. This only serves the {@link PermitIndex}. */

@@ -63,7 +63,7 @@ public final class Kernel {
      * Judges a new command or a dispatch.
      *
      * @param permitId for a dispatch, the command's own permit, which is ignored
-     * @param waivers the rules that an approved override covers, each with the nodes of the loads that it names
+     * @param waivers the rules that an approved override covers, each with its {@link RuleScope#waivedElements}
      */
     public Judgment judgeCommand(
             Command command,
@@ -178,7 +178,7 @@ public final class Kernel {
         return violations;
     }
 
-    /** An override covers an OVERRIDABLE rule that concerns no further load and depends on no unknown reading. */
+    /** An override covers an OVERRIDABLE rule that concerns no further element and depends on no unknown reading. */
     private boolean isWaived(
             Claim violation,
             Movement movement,
@@ -186,14 +186,14 @@ public final class Kernel {
             RuleModes modes,
             ClaimChecker checker) {
         ReasonCode code = violation.rule();
-        IntSet loadNodes = waivers.get(code);
-        if (loadNodes == null || modes.getMode(code, model, movement) != RuleMode.OVERRIDABLE) {
+        IntSet elements = waivers.get(code);
+        if (elements == null || modes.getMode(code, model, movement) != RuleMode.OVERRIDABLE) {
             return false;
         }
-        Formula furtherLoad = code.getRule().namesLoads()
-                ? code.getRule().defineViolation(movement, new RuleScope(model, loadNodes, IdIndex.ABSENT))
+        Formula furtherElement = code.getRule().namesLoads() || code.getRule().namesDisconnectors()
+                ? code.getRule().defineViolation(movement, new RuleScope(model, elements, IdIndex.ABSENT))
                 : Formula.of(false);
-        return checker.isProven(new Claim(Kind.NO_FURTHER_LOAD, code, null, violation.facts(), furtherLoad))
+        return checker.isProven(new Claim(Kind.NO_FURTHER_ELEMENT, code, null, violation.facts(), furtherElement))
                 && isIndependentOfUnknowns(violation, movement, checker.prover());
     }
 

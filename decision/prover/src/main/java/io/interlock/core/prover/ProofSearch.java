@@ -13,6 +13,7 @@ import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.ReasonCode;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.EnumMap;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +61,7 @@ public final class ProofSearch implements Prover {
     @Override
     public List<Step> findProof(Claim claim) {
         Solution solution = switch (claim.kind()) {
-            case COMMAND_PASSES, NO_FURTHER_LOAD ->
+            case COMMAND_PASSES, NO_FURTHER_ELEMENT ->
                 selectUnknownValues(claim, solveFormula(claim.formula(), claim.facts()));
             case INDEPENDENT_OF_UNKNOWNS, ALREADY_VIOLATED ->
                 solveFormula(not(claim.formula()), claim.facts()) instanceof Solution.Witness witness
@@ -116,10 +118,21 @@ public final class ProofSearch implements Prover {
         return solveWithin(formula, facts, new Budget(workspace, SHORT_SEARCH_STEPS));
     }
 
-    /** Returns true only if, for some positions of the permitted devices, no unknown reading can make {@code formula} false. */
-    public boolean holdsForAllUnknowns(Formula formula, Facts facts) {
-        return solveBriefly(formula, facts) instanceof Solution.Witness witness
-                && proveForPositions(formula, facts, witness.activePoints()) instanceof Solution.Proof;
+    /** Returns true only if, after some of the commands on {@code permittedDevices}, no unknown reading can make {@code formula} false. */
+    public boolean holdsForAllUnknowns(Formula formula, Facts facts, int[] permittedDevices) {
+        if (!(solveBriefly(formula, facts) instanceof Solution.Witness witness)) {
+            return false;
+        }
+        // A device that already reads the target position of its permits stays there.
+        IntList closedDevices =
+                IntArrayList.toList(IntStream.of(permittedDevices).filter(device -> {
+                    int status = facts.getStatus(device);
+                    boolean readsClosed = (status & Status.ACTIVE) != 0;
+                    return (status & (readsClosed ? Status.OPEN_PERMIT : Status.CLOSE_PERMIT)) == 0
+                            ? readsClosed
+                            : witness.activePoints().contains(device);
+                }));
+        return proveForPositions(formula, facts, closedDevices) instanceof Solution.Proof;
     }
 
     /**

@@ -197,10 +197,63 @@ class OpeningTest {
         Decision refusal = requestOpening("coupler");
         assertRefused(refusal, ReasonCode.BYPASS_REMOVAL);
         assertThat(refusal.reasons().getFirst().message()).contains("Q2");
+        assertAccepted(interlock.requestPermit("bob", "coupler", OPEN, approveOverride(refusal)));
+    }
+
+    @Test
+    void bindsABypassOverrideToItsDisconnector() {
+        interlock = createParallelDisconnectors();
+        interlock.changePoint("Q1", PointValue.INTERMEDIATE);
+        String overrideId = approveOverride(requestOpening("coupler"));
+        interlock.changePoint("Q1", PointValue.OPEN);
+        interlock.changePoint("Q2", PointValue.INTERMEDIATE);
+        assertRefused(interlock.requestPermit("bob", "coupler", OPEN, overrideId), ReasonCode.BYPASS_REMOVAL);
+    }
+
+    @Test
+    void namesEachDisconnectorThatABypassOverrideMustCover() {
+        interlock = createParallelDisconnectors();
+        assertAccepted(requestOpening("B1"));
+        assertAccepted(requestOpening("B2"));
+        interlock.changePoint("Q1", PointValue.INTERMEDIATE);
+        interlock.changePoint("Q2", PointValue.INTERMEDIATE);
+        Decision refusal = requestOpening("coupler");
+        assertThat(refusal.reasons())
+                .extracting(reason -> reason.path().getLast().id())
+                .containsExactlyInAnyOrder("Q1", "Q2");
+        assertAccepted(interlock.requestPermit("bob", "coupler", OPEN, approveOverride(refusal)));
+    }
+
+    @Test
+    void preemptsIfTheConflictNeedsAPositionThatNoPermitCanCause() {
+        interlock = createParallelDisconnectors();
+        interlock.changePoint("upstream", PointValue.BAD_QUALITY);
+        assertAccepted(requestOpening("upstream"));
+        interlock.changePoint("upstream", PointValue.OPEN);
+        Decision closing = interlock.requestPermit("alice", "Q1", CLOSE);
+        assertThat(requestOpening("coupler").preemptedPermits()).containsExactly(closing.permitId());
+    }
+
+    /** G -[upstream]- a = b - load, where a line, the coupler, Q1-B1 and Q2-B2 each join a and b. */
+    private static TestInterlock createParallelDisconnectors() {
+        return new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addBreaker("upstream", "g", "a", Position.CLOSED)
+                .addBreaker("coupler", "a", "b", Position.CLOSED)
+                .addDisconnector("Q1", "a", "x", Position.OPEN)
+                .addBreaker("B1", "x", "b", Position.CLOSED)
+                .addDisconnector("Q2", "a", "y", Position.OPEN)
+                .addBreaker("B2", "y", "b", Position.CLOSED)
+                .addLine("L", "a", "b")
+                .addLoad("D", "b")
+                .buildDefinition());
+    }
+
+    private String approveOverride(Decision refusal) {
         RuleOverride override = (RuleOverride)
                 interlock.submitRequest("bob", new Request.RequestOverride(null, refusal.decisionId(), "fire"));
         interlock.submitRequest("carol", new Request.ApproveOverride(null, override.id()));
-        assertAccepted(interlock.requestPermit("bob", "coupler", OPEN, override.id()));
+        return override.id();
     }
 
     @Test

@@ -28,7 +28,9 @@ public record BypassRemovalRule() implements Rule {
                 ? new Formula.Quantifier(
                         false,
                         getDomain(movement),
-                        device -> Mode.requireForAllUnknowns(mode -> newlyLoads(movement, scope, device, mode)))
+                        device -> scope.waivedElements().contains(device)
+                                ? Formula.of(false)
+                                : Mode.requireForAllUnknowns(mode -> newlyLoads(movement, scope, device, mode)))
                 : Formula.of(false);
     }
 
@@ -58,6 +60,11 @@ public record BypassRemovalRule() implements Rule {
                                 duty.carriesLoad(
                                         node -> after.reaches(node, LIVE_SENSOR), node -> after.reaches(node, INFEED)),
                                 lacksSource)));
+    }
+
+    @Override
+    public boolean namesDisconnectors() {
+        return true;
     }
 
     @Override

@@ -35,19 +35,29 @@ record DisconnectorInTravelRule() implements Rule {
         Formula loadsUnknown =
                 movement.matchEitherSide((near, far) -> bay.exists(near, UNKNOWN_DISCONNECTOR, Feature.NONE, device -> {
                     DisconnectorDuty duty = DisconnectorDuty.of(scope, device, before);
-                    return lacksBypassAnd(
-                            movement,
-                            duty,
-                            () -> allOf(
-                                    bay.withPosition(device, true).connects(near, duty.node1()),
-                                    movement.matchEitherSide((fed, feeding) -> startsCurrent(duty, fed, feeding))));
+                    return scope.waivedElements().contains(device)
+                            ? Formula.of(false)
+                            : lacksBypassAnd(
+                                    movement,
+                                    duty,
+                                    () -> allOf(
+                                            bay.withPosition(device, true).connects(near, duty.node1()),
+                                            movement.matchEitherSide(
+                                                    (fed, feeding) -> startsCurrent(duty, fed, feeding))));
                 }));
         Formula loadsTraveling = movement.matchEitherSide((fed, feeding) -> Formula.withShortcut(
                 feedsSide.createFormula(fed, feeding), before.exists(fed, TRAVELING_DISCONNECTOR, SOURCE, device -> {
                     DisconnectorDuty duty = DisconnectorDuty.of(scope, device, before);
-                    return lacksBypassAnd(movement, duty, () -> startsCurrent(duty, fed, feeding));
+                    return scope.waivedElements().contains(device)
+                            ? Formula.of(false)
+                            : lacksBypassAnd(movement, duty, () -> startsCurrent(duty, fed, feeding));
                 })));
         return anyOf(Formula.withShortcut(movement.matchEitherSide(feedsSide), loadsUnknown), loadsTraveling);
+    }
+
+    @Override
+    public boolean namesDisconnectors() {
+        return true;
     }
 
     /** {@code current} implies that each side of the disconnector has an infeed after the close. */

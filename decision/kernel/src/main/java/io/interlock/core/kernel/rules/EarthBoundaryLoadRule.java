@@ -13,7 +13,7 @@ record EarthBoundaryLoadRule() implements Rule {
         return movement.isEarthing()
                 ? movement.getFrameBefore()
                         .withView(View.WITHOUT_SWITCHES)
-                        .reachesExcept(movement.node1(), LOAD, scope.waivedLoadNodes())
+                        .reachesExcept(movement.node1(), LOAD, scope.waivedElements())
                 : Formula.of(false);
     }
 

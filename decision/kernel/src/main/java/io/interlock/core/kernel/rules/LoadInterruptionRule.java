@@ -31,7 +31,7 @@ record LoadInterruptionRule() implements Rule {
                     possible.reaches(near, SOURCE));
             Formula losesSensor = allOf(certain.reaches(near, LIVE_SENSOR), not(possible.reaches(far, LIVE_SENSOR)));
             return allOf(
-                    certain.reachesExcept(far, CUSTOMER, scope.waivedLoadNodes()),
+                    certain.reachesExcept(far, CUSTOMER, scope.waivedElements()),
                     not(possible.reaches(far, SOURCE)),
                     not(possible.connects(near, far)),
                     anyOf(losesSource, losesSensor));

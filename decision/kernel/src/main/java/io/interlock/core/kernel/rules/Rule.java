@@ -27,4 +27,9 @@ public interface Rule {
     default boolean namesLoads() {
         return false;
     }
+
+    /** Returns whether a violation concerns particular disconnectors, so that an override covers only those. */
+    default boolean namesDisconnectors() {
+        return false;
+    }
 }

@@ -8,10 +8,10 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 /**
  * The inputs of a rule besides the movement. It has no readings, so a formula stays right while they change.
  *
- * @param waivedLoadNodes the nodes whose loads an override covers
+ * @param waivedElements the load nodes or the disconnectors, whichever the rule names, that an override covers
  * @param heldNode the only hold that counts, or {@link IdIndex#ABSENT} for all that are placed
  */
-public record RuleScope(GridModel model, IntSet waivedLoadNodes, int heldNode) {
+public record RuleScope(GridModel model, IntSet waivedElements, int heldNode) {
     public static RuleScope of(GridModel model) {
         return new RuleScope(model, IntSet.of(), IdIndex.ABSENT);
     }
