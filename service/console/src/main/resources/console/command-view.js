@@ -86,6 +86,7 @@ function createPermitStage(flow, obstacle) {
 
 function createRefusalStage(flow, obstacle) {
   const { decision } = flow;
+  const [firstReason, ...otherReasons] = createReasons(decision).flat();
   return [
     createElement(
       "p",
@@ -94,8 +95,9 @@ function createRefusalStage(flow, obstacle) {
       createElement("small", {}, ` ${formatTime(decision.wallTimeMs)}`),
     ),
     createOverrideStage(flow, obstacle),
-    createReasons(decision),
+    firstReason,
     createRemedy(flow),
+    otherReasons,
   ];
 }
 

@@ -82,6 +82,8 @@ function createSelectionView() {
     return [createHeading(selected), createElement("p", { class: "muted" }, "No current data.")];
   }
   const isLocal = selected.station === stationState.station;
+  // Tags and other permits follow the command, so that its buttons do not move under the pointer when they change.
+  const [reading, ...restrictions] = isLocal ? createLiveState(selected, stationState, flow?.permit) : [];
   return [
     !isLocal &&
       createElement(
@@ -90,8 +92,9 @@ function createSelectionView() {
         `The selection is at ${getStationName(selected.station)}, not at the station shown.`,
       ),
     createHeading(selected),
-    isLocal && createLiveState(selected, stationState, flow?.permit),
+    reading,
     flow && [createActionChoice(), createCommandView(flow, isLocal && stationState.shadow && SHADOW_MODE_TEXT)],
+    restrictions,
     isLocal && createTools(selected),
     flow && switchHistory?.device === selected.id && createSwitchHistory(switchHistory),
   ];

@@ -31,7 +31,7 @@ function createExplanation(decision) {
     [...reasons.map((reason) => reason.message), currentPermit?.detail, ...notes]
       .filter(Boolean)
       .map((text) => createElement("p", {}, text)),
-    basis && createElement("p", { class: "muted" }, basis.summary),
+    basis && createElement("details", {}, createElement("summary", {}, "Why it was permitted"), basis.summary),
     !findStationObstacle(decision.station) && createOverrideButton(decision),
   ];
 }

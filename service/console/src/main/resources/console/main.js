@@ -87,7 +87,10 @@ function showConsole(user) {
     }
   }
 
-  function onFreshness(freshness) {
+  function onFreshness(streamFreshness) {
+    // A change of page opens a new stream, which does not end an outage.
+    const isStillStale = streamFreshness === "connecting" && document.body.dataset.freshness === "stale";
+    const freshness = isStillStale ? "stale" : streamFreshness;
     main.inert = freshness === "stale" && !page.worksWithoutQuorum;
     if (document.body.dataset.freshness !== freshness) {
       document.body.dataset.freshness = freshness;

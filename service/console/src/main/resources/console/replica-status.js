@@ -13,7 +13,7 @@ async function queryReplica(url) {
     const response = await sendRequest(`${url}/v1/status`, { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
     const status = { url, id: replicaIdsByUrl.get(url), role: "UNKNOWN", ...(await response.json()) };
     replicaIdsByUrl.set(url, status.id);
-    return status.hasQuorum === false ? { ...status, detail: `no quorum (${status.detail})` } : status;
+    return status;
   } catch {
     return { url, id: replicaIdsByUrl.get(url), role: "UNREACHABLE", detail: "no response" };
   }

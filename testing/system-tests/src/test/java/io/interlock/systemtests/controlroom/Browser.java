@@ -138,12 +138,12 @@ final class Browser implements AutoCloseable {
         return pressCount;
     }
 
-    /** Affects only the requests that were sent after the first call. */
+    /** Also aborts the open requests, which Chromium's offline mode leaves running. */
     void setOffline(boolean isOffline) {
         ChromiumNetworkConditions conditions = new ChromiumNetworkConditions();
         conditions.setOffline(isOffline);
-        conditions.setLatency(Duration.ofMillis(1));
         driver.setNetworkConditions(conditions);
+        executeScript("window.stop()");
     }
 
     void setDownloadDirectory(Path directory) {

@@ -59,6 +59,12 @@ class ConsoleTest {
     class Switching extends SwitchingCases {}
 
     @Nested
+    class Commands extends CommandCases {}
+
+    @Nested
+    class Connection extends ConnectionCases {}
+
+    @Nested
     class Administration extends AdministrationCases {}
 
     @Nested

@@ -1,9 +1,7 @@
 package io.interlock.systemtests.controlroom;
 
-import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
@@ -12,7 +10,6 @@ import org.openqa.selenium.Keys;
 abstract class SwitchingCases extends AbstractConsoleCases {
     private static final String EARTHING_SWITCH = "S1.132.L1.Q8";
     private static final String FEEDER_BREAKER = "S1.33.F1.Q0";
-    private static final String NO_DATA_COLOR = "rgb(75, 84, 97)";
 
     @Test
     void earthsATappedLineOnlyWhileItsRemoteEndsAreFresh() {
@@ -74,19 +71,6 @@ abstract class SwitchingCases extends AbstractConsoleCases {
         } finally {
             cluster.getProcess("r1").restart();
         }
-    }
-
-    @Test
-    void showsNoColorsWithoutAQuorum() {
-        browser.searchElement(EARTHING_SWITCH);
-        List.of("r2", "r3").forEach(id -> cluster.sendSignal(id, "STOP"));
-        try {
-            browser.waitForElement("[data-freshness=stale]");
-            assertThat(browser.getWireColors()).isEqualTo(List.of(NO_DATA_COLOR));
-        } finally {
-            List.of("r2", "r3").forEach(id -> cluster.sendSignal(id, "CONT"));
-        }
-        waitUntil(browser::getWireColors, colors -> colors.size() > 1 && !colors.contains(NO_DATA_COLOR));
     }
 
     @Test
