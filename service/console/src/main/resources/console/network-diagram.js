@@ -12,7 +12,10 @@ const MIN_TRUNK_KV = 200;
 const TRIP_MARK = "M14-34l17 28h-34z";
 
 /** Returns the key of the color of `island`. The largest island has its own, and the others share a cycle. */
-export function getIslandColor(island = 1) {
+export function getIslandColor(island) {
+  if (island === undefined) {
+    return "unknown";
+  }
   return island === 1 ? 0 : 1 + ((island - 2) % ISLAND_COLOR_COUNT);
 }
 

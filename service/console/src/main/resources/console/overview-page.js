@@ -14,6 +14,7 @@ const GROUP_TITLES = {
   DEAD: "Dark",
   PARTIAL: "Some loads off",
   UNKNOWN: "Supply unknown",
+  ISLAND_UNKNOWN: "Live, island unknown",
   TRIPPED: "With tripped breakers",
   BAD_READING: "With bad readings",
   EARTHED: "With earths",
@@ -30,6 +31,7 @@ function listGroupKeys(station) {
     state !== "ENERGIZED" && state,
     state !== "SILENT" && station.unknownLoadCount > 0 && "UNKNOWN",
     state !== "SILENT" && station.unknownPointCount > 0 && "BAD_READING",
+    station.energization === "ENERGIZED" && state !== "SILENT" && station.islands.length === 0 && "ISLAND_UNKNOWN",
     station.tripCount > 0 && "TRIPPED",
     station.hasEarth && "EARTHED",
   ];
