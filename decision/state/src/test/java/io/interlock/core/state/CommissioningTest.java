@@ -97,6 +97,31 @@ class CommissioningTest {
     }
 
     @Test
+    void takesTravelAfterACompletedCommandAsItsQueuedEvent() {
+        declareSetup("g1", false, false);
+        interlock.executeInField(interlock.requestAndDispatch("spare", Action.OPEN));
+        relayOpening("Q0");
+        interlock.changePoint("spare", PointValue.INTERMEDIATE, PointValue.OPEN);
+        assertThat(findWrongDeviceAlarm()).isNull();
+
+        interlock.changePoint("spare", PointValue.INTERMEDIATE, PointValue.CLOSED);
+        assertThat(findWrongDeviceAlarm().points()).containsExactly("Q0", "spare");
+    }
+
+    @Test
+    void acceptsTravelUnderAPermitForTheLastKnownPosition() {
+        declareSetup("g1", false, false);
+        interlock.changePoint("spare", PointValue.OPEN, PointValue.BAD_QUALITY);
+        interlock.advanceTime(16_000);
+        assertThat(interlock.requestAndDispatch("spare", Action.OPEN).reasons()).isEmpty();
+        relayOpening("Q0");
+
+        interlock.changePoint("spare", PointValue.INTERMEDIATE);
+
+        assertThat(findWrongDeviceAlarm()).isNull();
+    }
+
+    @Test
     void withdrawsTheSuspicionWhenTheCommandedSwitchArrives() {
         declareSetup("g1", true, false);
         verifyStation();
@@ -112,12 +137,7 @@ class CommissioningTest {
     @ParameterizedTest
     @CsvSource({"spare, spare, spare", "spare, Q9 spare, ''", "spare, Q9, ''", "spare Q9, Q9 spare, ''"})
     void verifiesOnlyASwitchThatARelayedCommandMovesAlone(String commanded, String moved, String expected) {
-        declareSetup("g1", true, true);
-        Stream.of(commanded.split(" "))
-                .forEach(device -> interlock
-                        .getDecider()
-                        .decideReport(
-                                new EntryContent.Relay("g1", new RelayedCommand(STATION, device, Action.OPEN, false))));
+        Stream.of(commanded.split(" ")).forEach(this::relayOpening);
         Stream.of(moved.split(" "))
                 .forEach(device -> interlock.changePoint(device, PointValue.UNCONFIRMED, PointValue.OPEN));
 
@@ -179,6 +199,13 @@ class CommissioningTest {
 
     private PointVerification verifyPoint(String user, String point) {
         return (PointVerification) interlock.submitRequest(user, new Request.VerifyPoint(null, point, "site test"));
+    }
+
+    private void relayOpening(String device) {
+        declareSetup("g1", true, true);
+        interlock
+                .getDecider()
+                .decideReport(new EntryContent.Relay("g1", new RelayedCommand(STATION, device, Action.OPEN, false)));
     }
 
     private void verifyStation() {

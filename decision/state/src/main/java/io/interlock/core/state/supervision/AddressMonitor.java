@@ -195,7 +195,10 @@ final class AddressMonitor {
     }
 
     /** Prevents every command at {@code station} from verifying its switch, except one for {@code device}. */
-    private void preventVerification(String station, String device) {
+    void preventVerification(String station, @Nullable String device) {
+        if (supervision.commands.findValue(station) == null) {
+            return;
+        }
         supervision.commands.setValue(
                 station,
                 getCommands(station).stream()

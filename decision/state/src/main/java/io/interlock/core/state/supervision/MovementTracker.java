@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Derives movements, last known values and their alarms from the reported changes of one entry, in O(1) for each. */
 final class MovementTracker {
     private static final long REPEATED_TRIP_INTERVAL_MS = 300_000;
+
+    /** Twice the time of a large general interrogation at 9.6 kbit/s, behind which events wait. */
+    private static final long MAX_EVENT_DELAY_MS = 15_000;
     /** The archive never expires, so a chattering contact must not fill it. The telemetry history has every change. */
     private static final RateLimit DEVICE_LIMIT = new RateLimit(10_000, 30);
 
@@ -115,13 +118,21 @@ final class MovementTracker {
                 addresses.trackDeparture(
                         point,
                         change.current() == Reading.INTERMEDIATE
-                                && findPermit(point, known == Reading.OPEN ? Action.CLOSE : Action.OPEN) == null);
+                                && !mayBeQueuedEvent(history)
+                                && !completedPermits.containsKey(history.point())
+                                && tables.permits().getPermitsInField(point).isEmpty());
             }
         } else if (change.current() != known && model.isSwitch(point)) {
             trackMovement(point, change.current() == Reading.OPEN ? Action.OPEN : Action.CLOSE, history);
         } else if (history.lastKnown() != null) {
             supervision.points.setHistory(point, history.withLastKnown(null, null));
         }
+    }
+
+    /** A reply can overtake the events of the movement whose end it shows. A real second movement counts on arrival. */
+    private boolean mayBeQueuedEvent(PointHistory history) {
+        return history.lastMovement() != null
+                && transaction.getLogTimeMs() - history.lastMovement().logTimeMs() < MAX_EVENT_DELAY_MS;
     }
 
     private void trackMovement(int device, Action action, PointHistory history) {

@@ -184,7 +184,8 @@ public final class Supervision {
             replaceEvidence(getEvidence(station).withSetup(content.gateway(), null), tables, transaction);
         }
         // A command that was sent to the previous addresses proves nothing about the new ones.
-        content.setups().forEach(setup -> commands.setValue(setup.station(), null));
+        AddressMonitor addresses = new AddressMonitor(this, tables, transaction);
+        content.setups().forEach(setup -> addresses.preventVerification(setup.station(), null));
     }
 
     public void applyRelay(RelayedCommand command, NetworkTables tables, Transaction transaction) {
