@@ -37,6 +37,14 @@ final class JvmOptions {
             -XX:Tier4CompileThreshold=3000
             """;
 
+    /** With the default limits, the optimizing compiler occupies a core for the first minutes of a storm. */
+    private static final String INLINING_OPTIONS = """
+            -XX:InlineSmallCode=500
+            -XX:FreqInlineSize=70
+            -XX:MaxRecursiveInlineLevel=0
+            -XX:MaxInlineLevel=6
+            """;
+
     /**
      * G1 touches new pages within a pause of up to 700 ms, so the heap is not resized after marking, which starts at a
      * fixed occupancy. It can still grow if it fills up or collects often, but only by the regions that it needs.
@@ -79,6 +87,7 @@ final class JvmOptions {
                 configurationFile,
                 COLLECTOR_OPTIONS
                         + EARLY_COMPILATION_OPTIONS
+                        + INLINING_OPTIONS
                         + selectCompilerOptions(deployment)
                         + TRIM_OPTION
                         + formatHeapOptions(youngGenerationMb, heapMb)
@@ -91,6 +100,7 @@ final class JvmOptions {
         writeOptions(
                 configurationFile,
                 COLLECTOR_OPTIONS
+                        + INLINING_OPTIONS
                         + selectCompilerOptions(deployment)
                         + formatHeapOptions(heapMb / 6, heapMb)
                         + "-Xms%dm\n".formatted(heapMb / 2));
