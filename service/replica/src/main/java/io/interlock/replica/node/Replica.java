@@ -18,7 +18,6 @@ import io.interlock.replica.clock.LogTimeBounds;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.EncodedEntry;
 import io.interlock.replica.commit.FollowerVerifier;
-import io.interlock.replica.commit.IdleChecker;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.field.GatewayEndpoint;
 import io.interlock.replica.field.GatewayFailover;
@@ -64,7 +63,6 @@ public final class Replica implements LogListener {
     private final OperationExecutor executor;
     private final ArchiveCopier archiveCopier;
     private final FollowerVerifier verifier;
-    private final IdleChecker idleChecker;
     private final GatewayEndpoint gateways;
     private final GatewayFailover gatewayFailover;
     private final StatusTracker statusTracker;
@@ -90,7 +88,6 @@ public final class Replica implements LogListener {
         archiveCopier = new ArchiveCopier(
                 loop, environment.backgroundExecutor(), environment.archive(), this::sendMessage, this::listPeerIds);
         verifier = new FollowerVerifier(loop, context.metrics());
-        idleChecker = new IdleChecker(loop);
         gateways = new GatewayEndpoint(context);
         gatewayFailover = new GatewayFailover(loop, environment.log(), gateways, this::sendMessage);
         statusTracker = new StatusTracker(environment, context.committed(), bounds, peerLevels, context.metrics());
@@ -101,7 +98,6 @@ public final class Replica implements LogListener {
         context.committed().addEntryListener(observations::handleEntry);
         context.committed().addListener(observations);
         context.committed().addListener(new SupervisionMetrics(context));
-        context.committed().addListener(idleChecker);
     }
 
     /** Binds the gateway address and starts the log of {@code environment}. Callable from any thread. */
@@ -299,9 +295,6 @@ public final class Replica implements LogListener {
         router.expireCalls();
         context.readBarrier().expireWaiters();
         context.committed().getArchiveWriter().scheduleWrite(environment.backgroundExecutor());
-        idleChecker.tryRunCheck(
-                sequencer == null ? context.committed().getState() : sequencer.getSpeculativeState(),
-                statusTracker.getFreshStationCount());
     }
 
     private List<String> listPeerIds() {

@@ -44,7 +44,6 @@ final class CommandPathWarmUp {
     private static final int PERMITS_PER_CANCELLATION = 4;
     private static final int MIN_ROUND_COUNT = 2;
     private static final int MAX_ROUND_COUNT = 100;
-    private static final int VIEW_ROUND_COUNT = 2;
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 
     private final ModelDefinition model = WarmUpGrid.createModel();
@@ -62,13 +61,6 @@ final class CommandPathWarmUp {
             ReplicaService service = cluster.getServices().getFirst();
             ProcessWarmUp.waitUntilFresh(service, STEP_TIMEOUT, STEP_TIMEOUT);
             runRounds(service, server.getPort(), token, maxDuration);
-            if (maxDuration.isPositive()) {
-                InterlockState state = service.queryState(SYSTEM_USER, Consistency.LINEARIZABLE, InterlockState::copy)
-                        .join();
-                for (int round = 0; round < VIEW_ROUND_COUNT; round++) {
-                    ViewWarmUp.exerciseViews(state);
-                }
-            }
         }
         return countByOutcome;
     }
