@@ -18,7 +18,9 @@ import io.interlock.replica.commit.CommittedState;
 import io.interlock.replica.peer.PeerLevels;
 import io.interlock.replication.ReplicationStatus;
 import io.micrometer.core.instrument.Gauge;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -43,6 +45,9 @@ public final class StatusTracker implements CommitListener {
 
     /** After an outage of the cluster all replicas are starting, so a load balancer has no better one to choose. */
     private volatile boolean hasSeenOutage;
+
+    /** The status in each station's last event. Other changes of a link wait for the periodic summary. */
+    private final Map<String, StationLink.Status> statusByStation = new HashMap<>();
 
     private boolean hasFieldChanged;
 
@@ -76,16 +81,25 @@ public final class StatusTracker implements CommitListener {
 
     @Override
     public void onCommit(long networkVersion, Effects effects) {
-        hasFieldChanged |= effects.modelChanged();
+        if (effects.modelChanged()) {
+            invalidateFieldSummary();
+        }
         for (Event event : effects.events()) {
-            hasFieldChanged |= event.resource() instanceof StationLink;
+            if (event.resource() instanceof StationLink link) {
+                hasFieldChanged |= statusByStation.put(link.station(), link.status()) != link.status();
+            }
         }
     }
 
     @Override
     public void onSnapshotInstalled(long networkVersion) {
-        hasFieldChanged = true;
+        invalidateFieldSummary();
         publishStateSummary();
+    }
+
+    private void invalidateFieldSummary() {
+        hasFieldChanged = true;
+        statusByStation.clear();
     }
 
     /** Call on the state thread after entries were applied, or a bound on log time was learned. */
@@ -141,7 +155,7 @@ public final class StatusTracker implements CommitListener {
     }
 
     /** Returns the number of stations whose readings count. Thread-safe. */
-    public int getFreshStationCount() {
+    private int getFreshStationCount() {
         return hasRecentState() ? fieldSummary.freshStationCount() : 0;
     }
 
