@@ -60,25 +60,12 @@ public record RuleModes(
                 : getMode(rule, model, movement.device());
     }
 
-    public RuleMode getStationMode(ReasonCode rule, GridModel model, int station) {
+    private RuleMode getStationMode(ReasonCode rule, GridModel model, int station) {
         RuleMode mode = modes.getOrDefault(rule, rule.getDefaultMode());
         return stations.isEmpty()
                 ? mode
                 : stations.getOrDefault(model.getStations().getId(station), Map.of())
                         .getOrDefault(rule, mode);
-    }
-
-    /** Returns false only if {@code rule} is checked for no device. */
-    public boolean isCheckedAnywhere(ReasonCode rule) {
-        return modes.getOrDefault(rule, rule.getDefaultMode()) != RuleMode.DO_NOT_CHECK
-                || isCheckedInScopes(rule, stations)
-                || isCheckedInScopes(rule, devices);
-    }
-
-    private static boolean isCheckedInScopes(ReasonCode rule, Map<String, Map<ReasonCode, RuleMode>> scopes) {
-        return !scopes.isEmpty()
-                && scopes.values().stream()
-                        .anyMatch(scope -> scope.getOrDefault(rule, RuleMode.DO_NOT_CHECK) != RuleMode.DO_NOT_CHECK);
     }
 
     private static Map<String, Map<ReasonCode, RuleMode>> copyScopes(Map<String, Map<ReasonCode, RuleMode>> scopes) {
