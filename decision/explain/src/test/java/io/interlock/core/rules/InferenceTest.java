@@ -1,8 +1,12 @@
 package io.interlock.core.rules;
 
+import static io.interlock.core.kernel.logic.Formula.allOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Footprint;
 import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Gain;
 import io.interlock.core.kernel.logic.Influence;
@@ -34,14 +38,19 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static io.interlock.core.kernel.logic.Formula.allOf;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.interlock.core.kernel.logic.Formula.Literal;
 
 /** Checks single inferences of the kernel on random atoms, by evaluating them in random worlds. */
 class InferenceTest {
     private static final int SEED_COUNT = 400;
-    private static final List<Integer> FEATURES = List.of(Feature.NONE, Feature.NONE, Feature.SOURCE, Feature.LOAD, Feature.VOLTAGE, Feature.EARTH, Feature.REPORTED_EARTH, Feature.UNHELD_LOAD);
+    private static final List<Integer> FEATURES = List.of(
+            Feature.NONE,
+            Feature.NONE,
+            Feature.SOURCE,
+            Feature.LOAD,
+            Feature.VOLTAGE,
+            Feature.EARTH,
+            Feature.REPORTED_EARTH,
+            Feature.UNHELD_LOAD);
 
     private final SplittableRandom random = new SplittableRandom(1);
     private TopologyState state;
@@ -53,9 +62,19 @@ class InferenceTest {
         forEachState(() -> {
             WorldSet world = createWorld(new Facts(state));
             Frame frame = Frame.CONDUCTING.withView(random.nextBoolean() ? View.CONDUCTING : View.ISOLATION);
-            List<Literal> literals = Stream.generate(() -> createAtom(frame)).limit(8).map(atom -> new Literal(atom, holdsIn(new Literal(atom, true), world))).toList();
-            literals.stream().filter(Literal::isPositive).forEach(literal ->
-                    assertThat(ProofChecker.checkCut(new WorldSet(new Facts(state)), literals, new Step.Cut(literal.atom(), random.nextBoolean()), traversal, Long.MAX_VALUE)).isFalse());
+            List<Literal> literals = Stream.generate(() -> createAtom(frame))
+                    .limit(8)
+                    .map(atom -> new Literal(atom, holdsIn(new Literal(atom, true), world)))
+                    .toList();
+            literals.stream()
+                    .filter(Literal::isPositive)
+                    .forEach(literal -> assertThat(ProofChecker.checkCut(
+                                    new WorldSet(new Facts(state)),
+                                    literals,
+                                    new Step.Cut(literal.atom(), random.nextBoolean()),
+                                    traversal,
+                                    Long.MAX_VALUE))
+                            .isFalse());
         });
     }
 
@@ -64,9 +83,17 @@ class InferenceTest {
         forEachState(() -> {
             int start = random.nextInt(model.getNodes().size() - 1);
             int edge = model.getAdjacency().getFirstEdge(start + 1);
-            Literal connection = new Literal(new Atom(Frame.CONDUCTING, start, Feature.NONE, model.getAdjacency().getTarget(edge), null), true);
+            Literal connection = new Literal(
+                    new Atom(
+                            Frame.CONDUCTING,
+                            start,
+                            Feature.NONE,
+                            model.getAdjacency().getTarget(edge),
+                            null),
+                    true);
             List<Step> proof = List.of(new Step.Path(connection.atom(), IntList.of(edge)), new Step.Contradiction());
-            assertThat(ProofChecker.checkProof(connection.negate(), new WorldSet(new Facts(state)), proof, traversal)).isFalse();
+            assertThat(ProofChecker.checkProof(connection.negate(), new WorldSet(new Facts(state)), proof, traversal))
+                    .isFalse();
         });
     }
 
@@ -74,12 +101,15 @@ class InferenceTest {
     void omitsNoElementFromAGridWideEnumeration() {
         forEachState(() -> {
             int feature = random.nextBoolean() ? Feature.TRAVELING_DISCONNECTOR : Feature.UNKNOWN_DISCONNECTOR;
-            Formula.Quantifier exists = (Formula.Quantifier) Frame.CONDUCTING.exists(selectNode(), feature, Feature.NONE, device -> Formula.of(true));
+            Formula.Quantifier exists = (Formula.Quantifier)
+                    Frame.CONDUCTING.exists(selectNode(), feature, Feature.NONE, device -> Formula.of(true));
             Support.Recorder recorder = new Support.Recorder();
             List<Step> proof = List.of(new Step.Enumeration(exists.getDomain(), true), new Step.Contradiction());
-            if (ProofChecker.checkProof(exists, new WorldSet(new Facts(state).withRecorder(recorder)), proof, traversal)) {
+            if (ProofChecker.checkProof(
+                    exists, new WorldSet(new Facts(state).withRecorder(recorder)), proof, traversal)) {
                 assertThat(holdsIn(exists, new WorldSet(new Facts(state)))).isFalse();
-                assertThat(new Support(recorder).agreesWith(new Facts(state))).isEqualTo(feature == Feature.UNKNOWN_DISCONNECTOR);
+                assertThat(new Support(recorder).agreesWith(new Facts(state)))
+                        .isEqualTo(feature == Feature.UNKNOWN_DISCONNECTOR);
             }
         });
     }
@@ -100,10 +130,14 @@ class InferenceTest {
             for (int count = 0; count < 8; count++) {
                 Formula formula = createFormula();
                 IntList activePoints = selectPoints();
-                WorldSet moved = new WorldSet(permitted).withValues(IntList.of(device), command.isClose()).withValues(activePoints, true);
+                WorldSet moved = new WorldSet(permitted)
+                        .withValues(IntList.of(device), command.isClose())
+                        .withValues(activePoints, true);
                 WorldSet unmoved = new WorldSet(facts).withValues(activePoints, true);
                 if (holdsIn(formula, moved) && !holdsIn(formula, unmoved)) {
-                    assertThat(holdsIn(new Gain(movement, status == 0, influence).deriveFormula(formula), unmoved)).as("%s", formula).isTrue();
+                    assertThat(holdsIn(new Gain(movement, status == 0, influence).deriveFormula(formula), unmoved))
+                            .as("%s", formula)
+                            .isTrue();
                     assertThat(influence.mayAffect(new Footprint(formula))).isTrue();
                 }
             }
@@ -117,28 +151,65 @@ class InferenceTest {
         UnaryOperator<Formula> sign = random.nextBoolean() ? Formula::not : UnaryOperator.identity();
         Frame bay = Frame.CONDUCTING.withView(View.WITHOUT_BREAKERS);
         return switch (random.nextInt(4)) {
-            case 0 -> bay.exists(start, Feature.UNKNOWN_DISCONNECTOR, Feature.NONE, device -> allOf(
-                    bay.withPosition(device, true).connects(start, model.getNode1(device)),
-                    sign.apply(Frame.CONDUCTING.withPosition(device, false).reaches(usesFirstTerminal ? model.getNode1(device) : model.getNode2(device), features))));
-            case 1 -> bay.exists(start, Feature.HELD_LOAD, Feature.NONE, node -> allOf(bay.connects(start, node), sign.apply(Frame.CONDUCTING.reaches(node, features))));
-            default -> new Literal(createAtom(Frame.CONDUCTING.withMode(List.of(Mode.WORLD, Mode.WORLD, Mode.CERTAIN, Mode.POSSIBLE).get(random.nextInt(4)))), random.nextBoolean());
+            case 0 ->
+                bay.exists(
+                        start,
+                        Feature.UNKNOWN_DISCONNECTOR,
+                        Feature.NONE,
+                        device -> allOf(
+                                bay.withPosition(device, true).connects(start, model.getNode1(device)),
+                                sign.apply(Frame.CONDUCTING
+                                        .withPosition(device, false)
+                                        .reaches(
+                                                usesFirstTerminal ? model.getNode1(device) : model.getNode2(device),
+                                                features))));
+            case 1 ->
+                bay.exists(
+                        start,
+                        Feature.HELD_LOAD,
+                        Feature.NONE,
+                        node -> allOf(bay.connects(start, node), sign.apply(Frame.CONDUCTING.reaches(node, features))));
+            default ->
+                new Literal(
+                        createAtom(
+                                Frame.CONDUCTING.withMode(List.of(Mode.WORLD, Mode.WORLD, Mode.CERTAIN, Mode.POSSIBLE)
+                                        .get(random.nextInt(4)))),
+                        random.nextBoolean());
         };
     }
 
     private Atom createAtom(Frame frame) {
         int features = FEATURES.get(random.nextInt(FEATURES.size()));
-        IntSet ignoredNodes = features == Feature.LOAD && random.nextBoolean() ? IntOpenHashSet.toSet(IntStream.generate(this::selectNode).limit(5)) : null;
-        return new Atom(frame, selectNode(), features, features == Feature.NONE ? selectNode() : IdIndex.ABSENT, ignoredNodes);
+        IntSet ignoredNodes = features == Feature.LOAD && random.nextBoolean()
+                ? IntOpenHashSet.toSet(IntStream.generate(this::selectNode).limit(5))
+                : null;
+        return new Atom(
+                frame, selectNode(), features, features == Feature.NONE ? selectNode() : IdIndex.ABSENT, ignoredNodes);
     }
 
     /** Evaluates {@code formula} with every unassigned point open or dead. */
     private boolean holdsIn(Formula formula, WorldSet world) {
         return switch (formula) {
-            case Literal(Atom atom, boolean isPositive) -> state.getWorkspace().pathFinder().findPath(world, atom, Truth.TRUE, Long.MAX_VALUE).isFound() == isPositive;
+            case Literal(Atom atom, boolean isPositive) ->
+                state.getWorkspace()
+                                .pathFinder()
+                                .findPath(world, atom, Truth.TRUE, Long.MAX_VALUE)
+                                .isFound()
+                        == isPositive;
             case Formula.Deferred deferred -> holdsIn(deferred.getFormula(), world);
-            case Formula.Junction(boolean isAll, List<Formula> operands) -> operands.stream().anyMatch(operand -> holdsIn(operand, world) != isAll) != isAll;
-            case Formula.Quantifier quantifier -> holdsIn(new Formula.Junction(quantifier.isAll(),
-                    quantifier.getDomain().listElements(world.getFacts(), traversal, Long.MAX_VALUE).intStream().mapToObj(quantifier::createBody).toList()), world);
+            case Formula.Junction(boolean isAll, List<Formula> operands) ->
+                operands.stream().anyMatch(operand -> holdsIn(operand, world) != isAll) != isAll;
+            case Formula.Quantifier quantifier ->
+                holdsIn(
+                        new Formula.Junction(
+                                quantifier.isAll(),
+                                quantifier
+                                        .getDomain()
+                                        .listElements(world.getFacts(), traversal, Long.MAX_VALUE)
+                                        .intStream()
+                                        .mapToObj(quantifier::createBody)
+                                        .toList()),
+                        world);
         };
     }
 

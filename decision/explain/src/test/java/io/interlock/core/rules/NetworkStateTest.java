@@ -1,19 +1,22 @@
 package io.interlock.core.rules;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
-import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.network.RetainedReadings;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.rules.oracle.Scenario;
@@ -21,8 +24,6 @@ import io.interlock.core.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 
 /** The facts that proofs read, where random networks do not reach. */
 class NetworkStateTest {
@@ -47,13 +48,18 @@ class NetworkStateTest {
 
         assertThat(copy.getPortableEarths(0)).containsExactly("T2");
         assertThat(new Facts(copy).listCarrierNodes(Feature.EARTH).toIntArray()).containsExactly(0);
-        assertThat(new Facts(copy).listCarrierNodes(Feature.LIVE_SENSOR).toIntArray()).isEmpty();
+        assertThat(new Facts(copy).listCarrierNodes(Feature.LIVE_SENSOR).toIntArray())
+                .isEmpty();
     }
 
     @Test
     void invalidatesASearchFromAllEarthsWhenOneIsAdded() {
         Support.Recorder recorder = new Support.Recorder();
-        assertThat(new Facts(state).withRecorder(recorder).listCarrierNodes(Feature.EARTH).toIntArray()).isEmpty();
+        assertThat(new Facts(state)
+                        .withRecorder(recorder)
+                        .listCarrierNodes(Feature.EARTH)
+                        .toIntArray())
+                .isEmpty();
         assertThat(new Support(recorder).agreesWith(new Facts(state))).isTrue();
 
         state.addPortableEarth(0, "T1");
@@ -82,26 +88,55 @@ class NetworkStateTest {
     /** D has two supplies. With a LOCKED rule, opening B would make the dispatched A interrupt it. */
     @Test
     void protectsALockedOpeningRuleUnlessThePositionOfItsDeviceIsUnknown() {
-        Scenario supplies = new Scenario(new TestNetworkBuilder().addSource("G", "a").addLoad("D", "b").addBreaker("A", "a", "b", Position.CLOSED).addBreaker("B", "a", "b", Position.CLOSED).buildDefinition())
+        Scenario supplies = new Scenario(new TestNetworkBuilder()
+                        .addSource("G", "a")
+                        .addLoad("D", "b")
+                        .addBreaker("A", "a", "b", Position.CLOSED)
+                        .addBreaker("B", "a", "b", Position.CLOSED)
+                        .buildDefinition())
                 .setMode(ReasonCode.LOAD_INTERRUPTION, RuleMode.LOCKED)
                 .addPermit(TestCommand.openDevice("A"), Phase.DISPATCHED);
 
-        assertThat(supplies.checkCommand(TestCommand.openDevice("B")).reasons()).extracting(Reason::code).contains(ReasonCode.PERMIT_CONFLICT);
-        assertThat(supplies.setReading("A", Reading.FAULTY).checkCommand(TestCommand.openDevice("B")).reasons()).extracting(Reason::code).doesNotContain(ReasonCode.PERMIT_CONFLICT);
+        assertThat(supplies.checkCommand(TestCommand.openDevice("B")).reasons())
+                .extracting(Reason::code)
+                .contains(ReasonCode.PERMIT_CONFLICT);
+        assertThat(supplies.setReading("A", Reading.FAULTY)
+                        .checkCommand(TestCommand.openDevice("B"))
+                        .reasons())
+                .extracting(Reason::code)
+                .doesNotContain(ReasonCode.PERMIT_CONFLICT);
     }
 
-@Test
-void refusesToCloseASwitchOfUnconfirmedKind() {
-ModelDefinition plain = new TestNetworkBuilder().addDisconnector("Q", "a", "b", Position.OPEN).buildDefinition();
-ModelDefinition.Switch device = plain.switches().getFirst();
-Scenario imported = new Scenario(new ModelDefinition(plain.format(), plain.stations(), plain.nodes(), List.of(new ModelDefinition.Switch("Q", null, device.station(), device.kind(), "a", "b", Position.OPEN, false, true)), plain.lines(), plain.transformers(), plain.sources(), plain.loads(), plain.voltageSensors()));
+    @Test
+    void refusesToCloseASwitchOfUnconfirmedKind() {
+        ModelDefinition plain = new TestNetworkBuilder()
+                .addDisconnector("Q", "a", "b", Position.OPEN)
+                .buildDefinition();
+        ModelDefinition.Switch device = plain.switches().getFirst();
+        Scenario imported = new Scenario(new ModelDefinition(
+                plain.format(),
+                plain.stations(),
+                plain.nodes(),
+                List.of(new ModelDefinition.Switch(
+                        "Q", null, device.station(), device.kind(), "a", "b", Position.OPEN, false, true)),
+                plain.lines(),
+                plain.transformers(),
+                plain.sources(),
+                plain.loads(),
+                plain.voltageSensors()));
 
-assertThat(imported.checkCommand(TestCommand.closeDevice("Q")).reasons()).extracting(Reason::code).containsExactly(ReasonCode.KIND_UNCONFIRMED); }
+        assertThat(imported.checkCommand(TestCommand.closeDevice("Q")).reasons())
+                .extracting(Reason::code)
+                .containsExactly(ReasonCode.KIND_UNCONFIRMED);
+    }
 
-@Test
-void separatesUnknownReadingsFromPermitsForAnOverride() {
-WorldSet worlds = new WorldSet(new Facts(state).withStatus(0, Status.UNKNOWN));
+    @Test
+    void separatesUnknownReadingsFromPermitsForAnOverride() {
+        WorldSet worlds = new WorldSet(new Facts(state).withStatus(0, Status.UNKNOWN));
 
-assertThat(worlds.getPointValue(Frame.CONDUCTING.withMode(Mode.PERMITS_INACTIVE), 0)).isEqualTo(Truth.TRUE);
-assertThat(worlds.getPointValue(Frame.CONDUCTING.withMode(Mode.PERMITS_ACTIVE), 0)).isEqualTo(Truth.FALSE); }
+        assertThat(worlds.getPointValue(Frame.CONDUCTING.withMode(Mode.PERMITS_INACTIVE), 0))
+                .isEqualTo(Truth.TRUE);
+        assertThat(worlds.getPointValue(Frame.CONDUCTING.withMode(Mode.PERMITS_ACTIVE), 0))
+                .isEqualTo(Truth.FALSE);
+    }
 }

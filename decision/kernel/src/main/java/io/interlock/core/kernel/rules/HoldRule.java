@@ -71,8 +71,10 @@ record HoldRule() implements Rule {
 
     /** A section is isolated if its zone has no modeled source, and no load that a switch could separate from it. */
     private static Formula reachesIsolatedHold(Frame frame, Frame zone, int node, RuleScope scope) {
+        // For placed holds, a separate term excludes the unheld loads.
+        int loads = scope.heldNode() == IdIndex.ABSENT ? HELD_LOAD : LOAD;
         IntFunction<Formula> lacksSeparableLoad = held -> allOf(
-                frame.connects(node, held), not(zone.reachesExcept(node, LOAD, scope.findBoundaryLoadNodes(held))));
+                frame.connects(node, held), not(zone.reachesExcept(node, loads, scope.findBoundaryLoadNodes(held))));
         if (scope.heldNode() != IdIndex.ABSENT) {
             return allOf(lacksSeparableLoad.apply(scope.heldNode()), not(zone.reaches(node, SOURCE)));
         }
