@@ -23,7 +23,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final int MIN_CORES_FOR_OPTIMIZATION = 5;
 
     private static final int MIN_SWITCHES_FOR_OPTIMIZATION = 2_000;
-    private static final List<String> FAST_START_OPTIONS =
+    static final List<String> FAST_START_OPTIONS =
             List.of("-XX:TieredStopAtLevel=1", "-D" + ProcessWarmUp.DURATION_PROPERTY + "=0");
 
     private final LocalClusterOptions options;

@@ -16,10 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 
-/** A cluster without stations in this JVM, with real sockets, TLS and files, to train an {@link AotCache}. */
+/**
+ * A cluster in this JVM, with real sockets, TLS and files, to train an {@link AotCache}. Its simulated field runs in a
+ * child process, because a service loads every class of the cache.
+ */
 public final class SingleProcessCluster implements AutoCloseable {
+
+    private static final int UPDATE_RATE = 5_000;
 
     /** The process runs at the lowest priority. */
     private static final int LEADER_TIMEOUT_MS = 200;
@@ -29,7 +33,7 @@ public final class SingleProcessCluster implements AutoCloseable {
     private final DeploymentDirectory directory;
     private final Deployment deployment;
     private final List<GatewayProcess> gateways;
-
+    private final List<ChildProcess> simulators;
     private final ClusterFile clusterFile;
 
     /** Creates the files in {@code root}, and returns once all replicas are ready. */
@@ -43,7 +47,9 @@ public final class SingleProcessCluster implements AutoCloseable {
 
         new ClusterInitializer(directory, deployment, model)
                 .initializeCluster(RuleModes.DEFAULTS, new InitialUsers().addSimulationUsers());
-        clusterFile = new SimulatedField(directory, deployment, model).createClusterFile(id -> 0);
+        SimulatedField field = new SimulatedField(directory, deployment, model);
+        simulators = startSimulators(field, model.stations().size());
+        clusterFile = field.createClusterFile(id -> 0);
 
         deployment.replicas().forEach(this::startReplica);
         gateways = deployment.gateways().stream()
@@ -51,17 +57,30 @@ public final class SingleProcessCluster implements AutoCloseable {
                         GatewayProcess.start(Json.read(directory.getGatewayFile(host), GatewayConfiguration.class)))
                 .toList();
 
-        Set<String> absentStations =
-                model.stations().stream().map(ModelDefinition.Station::id).collect(Collectors.toSet());
-        replicas.keySet().forEach(id -> ReplicaReadiness.waitUntilReady(clusterFile, id, absentStations, () -> {}));
+replicas.keySet().forEach(this::waitUntilReady);
     }
 
     public ClusterFile getClusterFile() {
         return clusterFile;
     }
 
-    public void stopReplica(String replicaId) {
+    /** Returns once the replica has replayed its log and is ready again. */
+    public void restartReplica(String replicaId) {
         Objects.requireNonNull(replicas.remove(replicaId)).close();
+        deployment.replicas().stream().filter(host -> host.id().equals(replicaId)).forEach(this::startReplica);
+        waitUntilReady(replicaId);
+    }
+
+    private void waitUntilReady(String replicaId) {
+        ReplicaReadiness.waitUntilReady(clusterFile, replicaId, Set.of(), () -> {});
+    }
+
+    /** Half of the stations use IEC 104. */
+    private List<ChildProcess> startSimulators(SimulatedField field, int stationCount) {
+        var settings = new SimulatedField.Settings(UPDATE_RATE, stationCount, /* isManual= */ false, ports.allocatePortList(stationCount / 2), /* isRecorded= */ false);
+        return field.writeConfigurations(settings).values().stream()
+                .map(file -> new ChildProcess("simulate", file, Path.of(file + ".log"), LocalCluster.FAST_START_OPTIONS))
+                .toList();
     }
 
     private void startReplica(Host host) {
@@ -71,7 +90,7 @@ public final class SingleProcessCluster implements AutoCloseable {
 
     @Override
     public void close() {
-
+simulators.forEach(ChildProcess::kill);
         gateways.forEach(GatewayProcess::close);
         replicas.values().forEach(ReplicaProcess::close);
         ports.close();

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** The training run of an {@link AotCache}: a start with its warm-up, commands and a change of leader. A service loads every class of the run, so it has no simulated field. */
+/** The training run of an {@link AotCache}: a start with its warm-up, telemetry, commands and a restart of the leader. */
 @AutoService(Subcommand.class)
 @Command(name = AotCache.TRAINING_COMMAND, hidden = true, description = "Run a temporary cluster in this process.")
 public final class TrainAotCacheCommand implements Subcommand {
@@ -33,7 +33,7 @@ public final class TrainAotCacheCommand implements Subcommand {
             requestPermits(session, model);
             String leaderId = session.getStatus().join().leaderId();
             if (leaderId != null) {
-                cluster.stopReplica(leaderId);
+                cluster.restartReplica(leaderId);
             }
             requestPermits(session, model);
         }
