@@ -1,6 +1,8 @@
 package io.interlock.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
@@ -138,6 +140,24 @@ class OverloadTest {
         group.waitUntil("400 committed batches", () -> gateway.committedBatchCount == 400);
 
         assertThat(getIdleTimeNs()).isBetween(MILLISECONDS.toNanos(350), MILLISECONDS.toNanos(400));
+    }
+
+    @Test
+    void creditsAThrottledGatewayHalfOfASlowTask() {
+        FloodingGateway gateway = new FloodingGateway();
+        leader.setDecisionDurationMs(1);
+        gateway.sendBatches(400);
+        group.waitUntil("50 committed batches", () -> gateway.committedBatchCount >= 50);
+
+        leader.getProcess().advanceClock(MILLISECONDS.toNanos(40));
+        group.waitUntil("400 committed batches", () -> gateway.committedBatchCount == 400);
+
+        // A burst without credit has 11 batches.
+        assertThat(appends.stream()
+                        .collect(groupingBy(Append::idleTimeNs, counting()))
+                        .values())
+                .anyMatch(batchCount -> batchCount >= 30)
+                .allMatch(batchCount -> batchCount <= 35);
     }
 
     private long getIdleTimeNs() {

@@ -1,5 +1,7 @@
 package io.interlock.replica.field;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.protocol.codec.BinaryCodec;
@@ -28,6 +30,9 @@ final class GatewaySession implements ConnectionHandler {
     /** A gateway may use one part in this many of the state thread's time, after a burst. */
     private static final int TIME_SHARE_DIVISOR = 2;
 
+    /** Bounds how long a gateway that is catching up delays the next request. */
+    private static final long MAX_CREDIT_NS = MILLISECONDS.toNanos(50);
+
     private final GatewayEndpoint endpoint;
     private final EventLoop loop;
     private final TimeBudget timeBudget;
@@ -37,6 +42,7 @@ final class GatewaySession implements ConnectionHandler {
     private int gatewayLevel = FormatLevel.OLDEST;
     private int uncommittedBatchCount;
     private long uncommittedBytes;
+    private long creditNs;
     private boolean isThrottled;
     private boolean isReading = true;
     private boolean isCatalogPending;
@@ -71,11 +77,22 @@ final class GatewaySession implements ConnectionHandler {
         gatewayLevel = MessageCodec.readAcceptedLevel(payload);
         endpoint.handleMessage(this, message, payload.length);
         long endNs = loop.getMonotonicTimeNs();
-        timeBudget.chargeInterval(startNs, endNs);
+        long creditedNs = Math.min(creditNs, endNs - startNs);
+        creditNs -= creditedNs;
+        timeBudget.chargeInterval(startNs + creditedNs, endNs);
         if (!isThrottled && timeBudget.isExhausted(endNs)) {
             setThrottled(true);
-            loop.schedule(TimeBudget.WINDOW_NS, () -> setThrottled(false));
+            loop.schedule(TimeBudget.WINDOW_NS, () -> endThrottling(endNs + TimeBudget.WINDOW_NS));
         }
+    }
+
+    /**
+     * Credits the gateway's share of the time by which other work delayed this call beyond {@code dueNs}. A backlog of
+     * telemetry would otherwise advance by only one socket read for each slow decision.
+     */
+    private void endThrottling(long dueNs) {
+        creditNs = Math.clamp((loop.getMonotonicTimeNs() - dueNs) / TIME_SHARE_DIVISOR, 0, MAX_CREDIT_NS);
+        setThrottled(false);
     }
 
     @Override
