@@ -32,6 +32,9 @@ public final class ProcessWarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProcessWarmUp.class);
     private static final long DEFAULT_DURATION_MS = 3_000;
     private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
+    /** Restarted gateways send their setups first, so the first station takes longer than each further one. */
+    private static final Duration FIRST_STATION_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Duration FRESHNESS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -66,6 +69,7 @@ public final class ProcessWarmUp {
     /** Waits until all stations are fresh, or no further one has become fresh for {@code freshnessTimeout}. */
     static void waitUntilFresh(ReplicaService service, Duration quorumTimeout, Duration freshnessTimeout) {
         waitUntil(() -> service.getStatus().hasQuorum(), quorumTimeout);
+        waitUntil(() -> service.getStatus().freshStationCount() > 0, FIRST_STATION_TIMEOUT);
         int previousCount = -1;
         ReplicaStatus status = service.getStatus();
         while (status.freshStationCount() > previousCount && status.freshStationCount() < status.stationCount()) {
