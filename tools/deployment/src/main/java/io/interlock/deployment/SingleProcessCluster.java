@@ -57,7 +57,7 @@ public final class SingleProcessCluster implements AutoCloseable {
                         GatewayProcess.start(Json.read(directory.getGatewayFile(host), GatewayConfiguration.class)))
                 .toList();
 
-replicas.keySet().forEach(this::waitUntilReady);
+        replicas.keySet().forEach(this::waitUntilReady);
     }
 
     public ClusterFile getClusterFile() {
@@ -67,7 +67,9 @@ replicas.keySet().forEach(this::waitUntilReady);
     /** Returns once the replica has replayed its log and is ready again. */
     public void restartReplica(String replicaId) {
         Objects.requireNonNull(replicas.remove(replicaId)).close();
-        deployment.replicas().stream().filter(host -> host.id().equals(replicaId)).forEach(this::startReplica);
+        deployment.replicas().stream()
+                .filter(host -> host.id().equals(replicaId))
+                .forEach(this::startReplica);
         waitUntilReady(replicaId);
     }
 
@@ -77,9 +79,15 @@ replicas.keySet().forEach(this::waitUntilReady);
 
     /** Half of the stations use IEC 104. */
     private List<ChildProcess> startSimulators(SimulatedField field, int stationCount) {
-        var settings = new SimulatedField.Settings(UPDATE_RATE, stationCount, /* isManual= */ false, ports.allocatePortList(stationCount / 2), /* isRecorded= */ false);
+        var settings = new SimulatedField.Settings(
+                UPDATE_RATE,
+                stationCount,
+                /* isManual= */ false,
+                ports.allocatePortList(stationCount / 2),
+                /* isRecorded= */ false);
         return field.writeConfigurations(settings).values().stream()
-                .map(file -> new ChildProcess("simulate", file, Path.of(file + ".log"), LocalCluster.FAST_START_OPTIONS))
+                .map(file ->
+                        new ChildProcess("simulate", file, Path.of(file + ".log"), LocalCluster.FAST_START_OPTIONS))
                 .toList();
     }
 
@@ -90,7 +98,7 @@ replicas.keySet().forEach(this::waitUntilReady);
 
     @Override
     public void close() {
-simulators.forEach(ChildProcess::kill);
+        simulators.forEach(ChildProcess::kill);
         gateways.forEach(GatewayProcess::close);
         replicas.values().forEach(ReplicaProcess::close);
         ports.close();

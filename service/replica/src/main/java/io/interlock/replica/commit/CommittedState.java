@@ -32,6 +32,7 @@ public final class CommittedState {
 
     private final ReplicaEnvironment environment;
     private final ModelCache models;
+    private final PreloadedState preloaded;
     private final ArchiveWriter archiveWriter;
     private final RecordOverlay unwrittenRecords;
     private final List<CommitListener> listeners = new ArrayList<>();
@@ -46,7 +47,8 @@ public final class CommittedState {
     private volatile @Nullable GridModel publishedModel;
     private volatile int publishedFormatLevel = FormatLevel.OLDEST;
 
-    public CommittedState(ReplicaEnvironment environment) {
+    public CommittedState(ReplicaEnvironment environment, PreloadedState preloaded) {
+        this.preloaded = preloaded;
         this.environment = environment;
         models = environment.models();
         state = new InterlockState(models);
@@ -131,7 +133,7 @@ public final class CommittedState {
         }
         archiveWriter.enqueueEntry(History.Item.ofEntry(version, encoded.bytes()), archiveEntry);
         unwrittenRecords.removeRecords(archiveWriter.getWrittenVersion());
-        if (effects.modelChanged()) {
+        if (effects.modelChanged() || encoded.entry().content() instanceof EntryContent.Setups) {
             snapshotDueLogTimeMs = state.getLogTimeMs() + MODEL_SNAPSHOT_DELAY_MS;
         }
         if (effects.proposedModel() != null) {
@@ -142,7 +144,7 @@ public final class CommittedState {
         listeners.forEach(listener -> listener.onCommit(version, effects));
     }
 
-    /** Returns true after a model update, because a restart would compile every model since the last snapshot. */
+    /** Returns true after a change of the model or of station setups, whose replay would delay a restart. */
     public boolean isSnapshotRequested() {
         return state.getLogTimeMs() >= snapshotDueLogTimeMs;
     }
@@ -182,7 +184,7 @@ public final class CommittedState {
     }
 
     private InterlockState loadSnapshot(ReplicaSnapshot snapshot) {
-        InterlockState restored = snapshot.restoreState(models);
+        InterlockState restored = preloaded.takeState(snapshot).orElseGet(() -> snapshot.restoreState(models));
         archiveWriter.writeBacklog();
         environment.history().addCheckpoint(restored.getVersion(), restored.getLogTimeMs(), snapshot.state());
         syncStores();

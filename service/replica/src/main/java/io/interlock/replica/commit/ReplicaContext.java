@@ -12,11 +12,12 @@ public record ReplicaContext(
         CommittedState committed,
         ReadBarrier readBarrier,
         ReplicaMetrics metrics) {
-    public static ReplicaContext create(ReplicaSettings settings, ReplicaEnvironment environment) {
+    public static ReplicaContext create(
+            ReplicaSettings settings, ReplicaEnvironment environment, PreloadedState preloaded) {
         return new ReplicaContext(
                 settings,
                 environment,
-                new CommittedState(environment),
+                new CommittedState(environment, preloaded),
                 new ReadBarrier(environment.stateLoop(), environment.log(), settings.requestTimeoutMs()),
                 ReplicaMetrics.registerMeters(environment.meterRegistry()));
     }

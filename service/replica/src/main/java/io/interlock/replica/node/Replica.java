@@ -18,6 +18,7 @@ import io.interlock.replica.clock.LogTimeBounds;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.EncodedEntry;
 import io.interlock.replica.commit.FollowerVerifier;
+import io.interlock.replica.commit.PreloadedState;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.field.GatewayEndpoint;
 import io.interlock.replica.field.GatewayFailover;
@@ -75,10 +76,10 @@ public final class Replica implements LogListener {
     private Cancellable gridScans = () -> {};
     private boolean isLeadershipPublished;
 
-    private Replica(ReplicaSettings settings, ReplicaEnvironment environment) {
+    private Replica(ReplicaSettings settings, ReplicaEnvironment environment, PreloadedState preloaded) {
         this.environment = environment;
         replicaId = settings.replicaId();
-        context = ReplicaContext.create(settings, environment);
+        context = ReplicaContext.create(settings, environment, preloaded);
         EventLoop loop = environment.stateLoop();
         clockSynchronizer = new ClockSynchronizer(
                 loop, this::sendMessage, bounds, environment.random().nextLong());
@@ -102,7 +103,11 @@ public final class Replica implements LogListener {
 
     /** Binds the gateway address and starts the log of {@code environment}. Callable from any thread. */
     public static Replica start(ReplicaSettings settings, ReplicaEnvironment environment) {
-        Replica replica = new Replica(settings, environment);
+        return start(settings, environment, new PreloadedState());
+    }
+
+    public static Replica start(ReplicaSettings settings, ReplicaEnvironment environment, PreloadedState preloaded) {
+        Replica replica = new Replica(settings, environment, preloaded);
         EventLoop loop = environment.stateLoop();
         replica.tasks.addAll(replica.gateways.start());
         replica.tasks.add(loop.schedulePeriodically(TICK_INTERVAL_NS, replica::runTick));

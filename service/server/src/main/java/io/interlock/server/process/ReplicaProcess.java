@@ -6,12 +6,11 @@ import io.interlock.archive.Archive;
 import io.interlock.archive.History;
 import io.interlock.archive.ReplicaStores;
 import io.interlock.core.state.ModelCache;
-import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaSettings;
-import io.interlock.replica.commit.ReplicaSnapshot;
+import io.interlock.replica.commit.PreloadedState;
 import io.interlock.replica.monitoring.StateLoopWatchdog;
 import io.interlock.replica.node.Replica;
 import io.interlock.replication.ReplicatedLog;
@@ -94,7 +93,9 @@ public final class ReplicaProcess implements AutoCloseable {
         ReplicaSettings settings = configuration.createReplicaSettings();
         // In a cold JVM the model, TLS and the stores each take several 100 ms to load.
         ModelCache models = new ModelCache(ModelCodec::decodeModel);
-        var unused = CompletableFuture.runAsync(() -> preloadModels(configuration, models), START_UP_EXECUTOR);
+        PreloadedState preloaded = new PreloadedState();
+        preloaded.startLoading(
+                () -> ReplicatedLogs.peekSnapshot(configuration.createLogStorage()), models, START_UP_EXECUTOR);
         TlsFiles tlsFiles =
                 TlsFiles.locate(configuration.tlsDirectory(), new Identity(Identity.Role.REPLICA, configuration.id()));
         CompletableFuture<Network> network =
@@ -105,7 +106,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 createEnvironment(configuration, addResource(opened.archive()), models, network, registry);
         new JvmMemoryMetrics().bindTo(registry);
         new DiskSpaceMetrics(configuration.dataDirectory().toFile()).bindTo(registry);
-        Replica replica = Replica.start(settings, environment);
+        Replica replica = Replica.start(settings, environment, preloaded);
         addAsynchronousShutdown(replica::stop);
         replica.setWarmingUp(true);
         replica.trackArchiveVerification(opened.verification());
@@ -117,14 +118,6 @@ public final class ReplicaProcess implements AutoCloseable {
                 "Replica {} started with its HTTP API at {}",
                 configuration.id(),
                 configuration.http().address());
-    }
-
-    /** Only fills {@code models}, so a failure is reported when the snapshot is installed. */
-    private static void preloadModels(ReplicaConfiguration configuration, ModelCache models) {
-        byte[] snapshot = ReplicatedLogs.peekSnapshot(configuration.createLogStorage());
-        if (snapshot != null) {
-            BinaryCodec.decode(snapshot, ReplicaSnapshot.class).restoreState(models);
-        }
     }
 
     private static <T> T awaitResult(CompletableFuture<T> task) {
