@@ -47,7 +47,7 @@ We kept proofs for conflicts, because the earlier design refuses more wherever s
 
 **Fair weather is slower.** In the mix of a capacity test (`CheckLatencyBenchmark --conditions SATURATED --permits 100`), a check took
 33 to 36 us and now takes 118 to 139. Both designs permitted 21,397 of the 50,000 commands. Offered 10,000 commands a second, a cluster
-decided 3,265 (one run). A check visits only about 300 nodes. The cost is spread over building formulas, a tree and a support for each rule.
+decided 3,265 (one run). In a profile, 46% of a check is path searches, for which the earlier design kept component labels and cycles.
 
 ## What each change gained
 
@@ -64,6 +64,8 @@ Seed 1, on an overloaded machine, so only counts are comparable, and runs differ
 | Split only what a candidate world violates | No gain by itself, but it replaced a second search on points | Yes |
 | Rounds of closed points in `ConjunctionSolver` | No measurable gain | Yes |
 | A cache of long paths | 179 to 201 us in fair weather | No |
+| After the comparison above: a `Footprint` of each rule, and the starts that can reach a region | Seed 7, 1,000 permits, 10% silent: mean 3.6 to 2.3 ms | Yes |
+| The hold rule's exception searches held loads only | Replay of a restoration log: mean 3.9 to 3.3 ms | Yes |
 
 The index of supports was not measured by itself. A search on another thread was not built: the kernel's check of a large proof would
 still run on the state thread.
@@ -82,3 +84,5 @@ silent area. Such a permit is now exempt while its own position is unknown even 
 - A split of an empty disjunction ended a proof with no case. The prover never made one; the forger of `KernelTest` did.
 - The hold rule for openings combined a hold from the certain graph with a zone from the possible graph, and missed a violation.
 - The commanded device lost its retained reading in the view for conflicts.
+- A follower reported two permits as unproven in one of ten cluster runs, whose data was not kept. The likely cause is that it lacks the leader's
+  cached proofs and searched only briefly for them. It now searches in full. We did not reproduce the report.

@@ -1,6 +1,7 @@
 package io.interlock.core.rules;
 
 import static io.interlock.core.kernel.logic.Formula.allOf;
+import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.kernel.logic.Atom;
@@ -128,7 +129,7 @@ class InferenceTest {
             Facts permitted = facts.withStatus(device, status | Status.of(command));
             Influence influence = new Influence(movement, permitted, traversal, 128);
             for (int count = 0; count < 8; count++) {
-                Formula formula = createFormula();
+                Formula formula = random.nextBoolean() ? createFormula() : anyOf(createFormula(), createFormula());
                 IntList activePoints = selectPoints();
                 WorldSet moved = new WorldSet(permitted)
                         .withValues(IntList.of(device), command.isClose())

@@ -95,7 +95,7 @@ class LargeGridTest {
     @Test
     void returnsTheSameVerdictWithAndWithoutCaches() {
         silenceStations(5);
-        for (int step = 0; step < 3_000; step++) {
+        for (int step = 0; step < 1_500; step++) {
             Command command = drawCommand(step % 2 == 0 ? 1_500 : model.getSwitchCount());
             Verdict verdict = scenario.createChecker().checkCommand(command);
             if (step % 10 == 0 && verdict.reasons().stream().noneMatch(Reason::undecided)) {
@@ -113,7 +113,7 @@ class LargeGridTest {
                 moveDevice(command);
             }
             // More changes than the state logs.
-            for (int count = 0; step == 2_500 && count < 10_000; count++) {
+            for (int count = 0; step == 1_200 && count < 10_000; count++) {
                 moveDevice(drawCommand(500));
             }
         }

@@ -23,7 +23,10 @@ import io.interlock.core.rules.oracle.Scenario;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The facts that proofs read, where random networks do not reach. */
 class NetworkStateTest {
@@ -138,5 +141,51 @@ class NetworkStateTest {
                 .isEqualTo(Truth.TRUE);
         assertThat(worlds.getPointValue(Frame.CONDUCTING.withMode(Mode.PERMITS_ACTIVE), 0))
                 .isEqualTo(Truth.FALSE);
+    }
+
+    /** With B closed, the side of the unknown earth is evidently live. X joins it to a second source. */
+    @Test
+    void comparesBothPositionsOfADeviceThatIsRetainedAsOpen() {
+        Scenario tie = new Scenario(new TestNetworkBuilder()
+                        .addSource("G1", "a")
+                        .addSource("G2", "c")
+                        .addBreaker("B", "a", "b", Position.OPEN)
+                        .addBreaker("X", "b", "c", Position.OPEN)
+                        .addEarthingSwitch("E", "b", Position.OPEN)
+                        .addSensor("V", "b")
+                        .buildDefinition())
+                .setMode(ReasonCode.UNSYNCHRONIZED_PARALLEL, RuleMode.DO_NOT_CHECK)
+                .setReading("V", Reading.LIVE)
+                .setReading("E", Reading.FAULTY)
+                .addPermit(TestCommand.closeDevice("X"), Phase.DISPATCHED)
+                .setReading("B", Reading.STALE);
+
+        assertThat(tie.getExpectedCodes(TestCommand.openDevice("B"))).containsExactly(ReasonCode.PERMIT_CONFLICT);
+        assertThat(tie.checkCommand(TestCommand.openDevice("B")).approval()).isNull();
+    }
+
+    /** G - P - a chain of lines - Q (in travel) - C - D. The dispatched P and the command C together load Q. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3_000})
+    void findsAConflictThroughADistantTravelingDisconnector(int lineCount) {
+        TestNetworkBuilder builder = new TestNetworkBuilder()
+                .addBreaker("other", "x", "y", Position.OPEN)
+                .addSource("G", "g")
+                .addBreaker("P", "g", "n0", Position.OPEN);
+        IntStream.range(0, lineCount).forEach(line -> builder.addLine("L" + line, "n" + line, "n" + (line + 1)));
+        Scenario chain = new Scenario(builder.addDisconnector("Q", "n" + lineCount, "q", Position.OPEN)
+                        .addBreaker("C", "q", "d", Position.OPEN)
+                        .addLoad("D", "d")
+                        .buildDefinition())
+                .setMode(ReasonCode.DISCONNECTOR_IN_TRAVEL, RuleMode.OVERRIDABLE)
+                .setReading("Q", Reading.INTERMEDIATE)
+                .addPermit(TestCommand.closeDevice("P"), Phase.DISPATCHED);
+
+        // A permit that stays a candidate is later filtered by its footprint.
+        for (int check = 0; check < 8; check++) {
+            assertThat(chain.checkCommand(TestCommand.closeDevice("C")).reasons())
+                    .extracting(Reason::code)
+                    .contains(ReasonCode.PERMIT_CONFLICT);
+        }
     }
 }

@@ -79,15 +79,16 @@ final class ConflictCheck {
         }
         Facts view = permit.isDispatched() && !movement.isOpening() ? facts : facts.withRetainedReadings(permit);
         Facts withPermit = addPermit(view);
+        Facts moved = includeMovedWorlds(view);
         boolean usesFootprints = candidate.countCandidacy();
         for (Obligation obligation : candidate.obligations) {
             if (candidate.isExemptFrom(obligation.rule(), view)) {
                 continue;
             }
-            boolean isDistant = usesFootprints
-                    && obligation.rule().getRule().isDefinedOnOneWorld()
-                    && !influence.mayAffect(candidate.getFootprint(obligation));
-            if (!isDistant && !obligation.isProven(withPermit)) {
+            boolean isOneWorld = obligation.rule().getRule().isDefinedOnOneWorld();
+            boolean isDistant =
+                    usesFootprints && isOneWorld && !influence.mayAffect(candidate.getFootprint(obligation));
+            if (!isDistant && !obligation.isProven(isOneWorld ? moved : withPermit)) {
                 questions.add(new Question(permit, obligation, view));
             }
         }
@@ -123,7 +124,7 @@ final class ConflictCheck {
                 Kind.PERMIT_STILL_PASSES,
                 obligation.rule(),
                 question.permit(),
-                addPermit(question.facts()),
+                includeMovedWorlds(question.facts()),
                 obligation.formula()));
     }
 
@@ -143,6 +144,11 @@ final class ConflictCheck {
                 question.facts(),
                 not(obligation.formula()));
         return checker.isProven(passes) || checker.isProven(failsAlready) ? null : passes;
+    }
+
+    /** A permit would add a device that is retained as open to the possible graph, which opening it does not. */
+    private Facts includeMovedWorlds(Facts view) {
+        return !command.isClose() && view.getStatus(command.device()) == 0 ? view : addPermit(view);
     }
 
     private Facts addPermit(Facts view) {
