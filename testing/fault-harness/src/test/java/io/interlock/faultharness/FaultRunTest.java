@@ -28,8 +28,10 @@ class FaultRunTest {
                 "--planned-outages",
                 "--kinds=PAUSE_LEADER,PARTITION_MINORITY,LAG_STATIONS,BAD_DISK_SEQUENCE");
 
-        // The recovery time depends on the machine. A cluster that never recovers violates NO_CRASH.
-        assertThat(report.getViolatedPromises()).as(report.formatText()).isSubsetOf(Promise.RECOVERY);
+        // Recovery and answer times depend on the machine. A cluster that never recovers violates NO_CRASH.
+        assertThat(report.getViolatedPromises())
+                .as(report.formatText())
+                .isSubsetOf(Promise.RECOVERY, Promise.ANSWER_TIME);
         assertThat(report.getCaseCount(Promise.RECOVERY)).isEqualTo(4);
         assertThat(report.getCaseCount(Promise.FRESH_READINGS)).isPositive();
     }

@@ -1,43 +1,102 @@
 package io.interlock.faultharness.checker;
 
 import io.interlock.faultharness.recording.Exchange;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.Observation.HealedFault;
+import io.interlock.faultharness.recording.ScadaCommand;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Checks that each command and dispatch of the storm is decided within 250 ms of its scheduled time, retries included.
- * Only a partition, the loss of a majority or overload excuses a late answer, until the recovery is due.
+ * Checks that each command, dispatch and SCADA select is decided within 250 ms, retries included. For the Java client,
+ * only a partition, the loss of a majority or overload excuses a late answer, until the recovery is due. The other
+ * clients have no fast failover, so for them every fault does.
  */
 record AnswerTimeCheck(ClientHistory clients, Report report) {
-    private static final long DEADLINE_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long DEADLINE_MS = 250;
+
+    /** {@code latencyMs} is infinite if no attempt got a final reply. */
+    private record TimedRequest(String key, long sendNs, double latencyMs, boolean hasFastFailover) {
+        boolean overlapsFault(HealedFault fault) {
+            return fault.startNs() <= sendNs + TimeUnit.MILLISECONDS.toNanos(DEADLINE_MS)
+                    && (sendNs - fault.healedNs()) / 1e9 <= AvailabilityCheck.MAX_RECOVERY_SECONDS;
+        }
+    }
 
     void checkAnswerTimes() {
-        List<Observation.HealedFault> faults = clients.listObservations(Observation.HealedFault.class);
-        List<Exchange> exchanges = clients.listExchanges("POST", "/v1/commands|/v1/permits/.*/dispatch").stream()
-                .filter(exchange -> exchange.replica().equals(Exchange.ANY_REPLICA))
-                .sorted(Comparator.comparingLong(exchange -> exchange.sendNs() - exchange.receiveNs()))
-                .toList();
-        for (Exchange exchange : exchanges) {
-            List<Observation.HealedFault> concurrentFaults = faults.stream()
-                    .filter(fault -> fault.startNs() <= exchange.sendNs() + DEADLINE_NS
-                            && (exchange.sendNs() - fault.healedNs()) / 1e9 <= AvailabilityCheck.MAX_RECOVERY_SECONDS)
-                    .toList();
-            long latencyNs = exchange.receiveNs() - exchange.sendNs();
-            if (concurrentFaults.stream().noneMatch(Observation.HealedFault::allowsDelay)) {
-                report.addCase(
-                        Promise.ANSWER_TIME,
-                        exchange.hasFinalReply() && latencyNs <= DEADLINE_NS,
-                        () -> "request %s got status %d after %.0f ms; faults: %s"
-                                .formatted(
-                                        exchange.formatRequestKey(),
-                                        exchange.status(),
-                                        latencyNs / 1e6,
-                                        concurrentFaults.stream()
-                                                .map(Observation.HealedFault::description)
-                                                .toList()));
+        List<HealedFault> faults = clients.listObservations(HealedFault.class);
+        List<Double> latenciesMs = new ArrayList<>();
+        Map<String, Integer> lateCountByFaults = new TreeMap<>();
+        for (TimedRequest request : listRequestsSlowestFirst()) {
+            List<HealedFault> concurrentFaults =
+                    faults.stream().filter(request::overlapsFault).toList();
+            if (concurrentFaults.stream().anyMatch(fault -> fault.allowsDelay() || !request.hasFastFailover())) {
+                continue;
             }
+            String faultText = concurrentFaults.stream()
+                    .map(HealedFault::description)
+                    .toList()
+                    .toString();
+            boolean isTimely = request.latencyMs() <= DEADLINE_MS;
+            latenciesMs.add(request.latencyMs());
+            if (!isTimely) {
+                lateCountByFaults.merge(faultText, 1, Integer::sum);
+            }
+            report.addCase(
+                    Promise.ANSWER_TIME,
+                    isTimely,
+                    () -> "request %s took %.0f ms; faults: %s"
+                            .formatted(request.key(), request.latencyMs(), faultText));
         }
+        if (!latenciesMs.isEmpty()) {
+            report.addNote("Answer times: median %.1f ms, p99 %.1f ms, maximum %.1f ms"
+                    .formatted(
+                            latenciesMs.get(latenciesMs.size() / 2),
+                            latenciesMs.get(latenciesMs.size() / 100),
+                            latenciesMs.getFirst()));
+        }
+        lateCountByFaults.forEach((faultText, count) -> report.addNote(count + " late answers; faults: " + faultText));
+    }
+
+    private List<TimedRequest> listRequestsSlowestFirst() {
+        Stream<TimedRequest> httpRequests = clients
+                .listExchanges("POST", "/v1/commands|/v1/permits/.*/dispatch")
+                .stream()
+                .collect(Collectors.groupingBy(Exchange::formatRequestKey))
+                .values()
+                .stream()
+                .map(AnswerTimeCheck::mergeAttempts);
+        Stream<TimedRequest> selects = clients.listObservations(ScadaCommand.class).stream()
+                .filter(command -> command.step().equals("SELECT")
+                        && (command.hasPositiveConfirmation() || command.hasNegativeConfirmation()))
+                .map(select -> new TimedRequest(
+                        select.formatRequestKey(),
+                        select.sendNs(),
+                        (select.receiveNs() - select.sendNs()) / 1e6,
+                        false));
+        return Stream.concat(httpRequests, selects)
+                .sorted(Comparator.comparingDouble(TimedRequest::latencyMs).reversed())
+                .toList();
+    }
+
+    private static TimedRequest mergeAttempts(List<Exchange> attempts) {
+        Exchange first = attempts.stream()
+                .min(Comparator.comparingLong(Exchange::sendNs))
+                .orElseThrow();
+        double latencyMs = attempts.stream()
+                .filter(Exchange::hasFinalReply)
+                .mapToDouble(attempt -> (attempt.receiveNs() - first.sendNs()) / 1e6)
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+        return new TimedRequest(
+                first.formatRequestKey(),
+                first.sendNs(),
+                latencyMs,
+                first.replica().equals(Exchange.ANY_REPLICA));
     }
 }

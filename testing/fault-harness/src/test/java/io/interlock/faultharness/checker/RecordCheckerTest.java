@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.faultharness.recording.Exchange;
-import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.ScadaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -274,17 +274,7 @@ class RecordCheckerTest {
         run.addObservation(new Observation.HealedFault("a fault", toNanos(4), toNanos(6), isPartition));
         run.decideClose(7, "PERMITTED", "A.Q0", "p1");
         run.reportHealthy(7);
-        ObjectNode body = JsonFiles.createObject();
-        run.addObservation(new Exchange(
-                toNanos(time),
-                toNanos(time + latencyMs / 1000.0),
-                Exchange.ANY_REPLICA,
-                "operator1",
-                "POST",
-                "/v1/commands",
-                body,
-                status,
-                body));
+        run.addCommandAttempt(toNanos(time), toNanos(time + latencyMs / 1000.0), Exchange.ANY_REPLICA, status);
         assertViolation(expected);
     }
 
@@ -299,5 +289,27 @@ class RecordCheckerTest {
 
     private void assertViolation(Promise expected) throws IOException {
         run.assertViolation(directory, expected);
+    }
+
+    /** The fault lasts from second 4 to 6. */
+    @ParameterizedTest
+    @CsvSource({
+        "2, 249, false,", "2, 251, false, ANSWER_TIME", "5, 900, false,",
+        "2, 249, true,", "2, 251, true, ANSWER_TIME", "5, 900, true,"
+    })
+    void findsLateRetryOrSelectBetweenFaults(double time, int latencyMs, boolean isSelect, Promise expected)
+            throws IOException {
+        run.addObservation(new Observation.HealedFault("a fault", toNanos(4), toNanos(6), false));
+        run.decideClose(7, "PERMITTED", "A.Q0", "p1");
+        run.reportHealthy(7);
+        long retryNs = toNanos(time + 0.2);
+        long receiveNs = toNanos(time + latencyMs / 1000.0);
+        if (isSelect) {
+            run.addObservation(new ScadaCommand("00", "SELECT", toNanos(time), receiveNs, "NEGATIVE"));
+        } else {
+            run.addCommandAttempt(toNanos(time), retryNs, "r1", 503);
+            run.addCommandAttempt(retryNs, receiveNs, "r2", 200);
+        }
+        assertViolation(expected);
     }
 }

@@ -204,6 +204,13 @@ final class ScriptedRecord {
                 toNanos(time), toNanos(time + LATENCY_SECONDS), "r1", user, "POST", path, request, 200, reply));
     }
 
+    /** Adds an attempt of the one command that has no {@code requestId} and no decision. */
+    void addCommandAttempt(long sendNs, long receiveNs, String replica, int status) {
+        ObjectNode body = JsonFiles.createObject();
+        addObservation(
+                new Exchange(sendNs, receiveNs, replica, "operator1", "POST", "/v1/commands", body, status, body));
+    }
+
     void addObservation(Observation observation) {
         observations.add(observation);
     }
