@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
- * Finds free loopback ports below the ephemeral range, so that no outgoing connection takes the port of a stopped
+ * Finds free loopback ports outside the ephemeral range, so that no outgoing connection takes the port of a stopped
  * process. Ports come in aligned blocks whose first port stays bound, which keeps other clusters out of the block.
  */
 public final class PortAllocator implements AutoCloseable {
@@ -20,6 +22,7 @@ public final class PortAllocator implements AutoCloseable {
     private static final int MIN_PORT = 10_240;
     private static final int MAX_PORT = 32_768;
     private static final int MAX_ATTEMPTS = 5_000;
+    private static final int PREFERRED_MAX_PORT = Math.clamp(readFirstEphemeralPort(), MIN_PORT + BLOCK_SIZE, MAX_PORT);
 
     private final List<ServerSocket> reservations = new ArrayList<>();
     private final Set<Integer> allocatedBlocks = new HashSet<>();
@@ -30,8 +33,10 @@ public final class PortAllocator implements AutoCloseable {
     public int allocatePorts(int count) {
         for (int attempt = 0; nextPort + count > blockEndPort; attempt++) {
             try {
+                // An ephemeral port is better than none.
+                int endPort = attempt < MAX_ATTEMPTS / 2 ? PREFERRED_MAX_PORT : MAX_PORT;
                 reserveFreeBlock(
-                        BLOCK_SIZE * ThreadLocalRandom.current().nextInt(MIN_PORT / BLOCK_SIZE, MAX_PORT / BLOCK_SIZE));
+                        BLOCK_SIZE * ThreadLocalRandom.current().nextInt(MIN_PORT / BLOCK_SIZE, endPort / BLOCK_SIZE));
             } catch (IOException e) {
                 if (attempt == MAX_ATTEMPTS) {
                     throw new UncheckedIOException("no free loopback ports from " + MIN_PORT + " to " + MAX_PORT, e);
@@ -61,6 +66,16 @@ public final class PortAllocator implements AutoCloseable {
             return true;
         } catch (IOException e) {
             return false;
+        }
+    }
+
+    private static int readFirstEphemeralPort() {
+        try {
+            String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+                    .getFirst();
+            return Integer.parseInt(range.split("\\s", 2)[0]);
+        } catch (IOException e) {
+            return MAX_PORT;
         }
     }
 
