@@ -84,3 +84,6 @@ become synchronous.
 
 Nominal voltages above 1,500 are rejected in new models, not when compiling, because a stored model must still open. For those,
 the sensor threshold divides by 1,000, which can only make a sensor read live sooner.
+
+With class rows for `source_breaker` and `fictitious_disconnector`, a running cluster of the French grid permitted the synchronized
+close of 300 of 300 opened generator breakers, and the opening of all 138 closed shunt breakers without an override.

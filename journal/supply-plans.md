@@ -50,3 +50,11 @@ a refusal and never as an accident:
 One concept covers trips and deliberate openings: any open switch needs a release. Telling a sectionalizing opening from an
 emergency one by the voltage at that time would need a coloring while an entry is applied. The price is that the switches around
 a silent station must be released by name when it returns. `release --all` covers only trips, so it never undoes an operator's work.
+
+## On the proof kernel
+
+On a shared 32-core machine, seeds 1 to 20 again restored 99.75%, in 0.3 to 1.8 s a plan. Two larger trials fell short:
+
+- At 4,200 stations, seed 1 stops at a step that is refused for an undecided conflict with another order's dispatched close.
+- On the French grid with an overlay, seed 1 takes 5.1 s and restores 77.8% of the search's upper bound. Most of the 121 groups of
+  missed loads are explained by a tag (54) or an unknown reading (58). Whether they are safely restorable was not examined.

@@ -2,6 +2,7 @@ package io.interlock.core.api;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.format.FormatLevelException;
+import io.interlock.core.model.IdIndex;
 
 /** Carries a {@link Rejection}. */
 public final class RejectedException extends InvalidInputException {
@@ -20,6 +21,15 @@ public final class RejectedException extends InvalidInputException {
 
     public static RejectedException createForbidden(String message) {
         return new RejectedException(Rejection.Kind.FORBIDDEN, message);
+    }
+
+    /** Returns the index of {@code id}, or throws the result of {@link #createNotFound}. */
+    public static int requireIndex(IdIndex elements, String elementType, String id) {
+        int index = elements.findIndex(id);
+        if (index == IdIndex.ABSENT) {
+            throw createNotFound(elementType, id);
+        }
+        return index;
     }
 
     public static RejectedException createNotFound(String elementType, String id) {

@@ -364,11 +364,7 @@ public final class InterlockState {
 
     /** Returns the index of {@code stationId}, or throws {@link RejectedException}. */
     public int requireStation(String stationId) {
-        int station = getModel().getStations().findIndex(stationId);
-        if (station == IdIndex.ABSENT) {
-            throw RejectedException.createNotFound("station", stationId);
-        }
-        return station;
+        return RejectedException.requireIndex(getModel().getStations(), "station", stationId);
     }
 
     /** Returns the index of the switch or node that {@code tag} is on. */

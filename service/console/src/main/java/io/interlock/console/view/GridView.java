@@ -92,15 +92,6 @@ public final class GridView {
         }
     }
 
-    /** Returns the index of {@code stationId}, or throws a not-found rejection. */
-    public static int requireStation(GridModel model, String stationId) {
-        int station = model.getStations().findIndex(stationId);
-        if (station == IdIndex.ABSENT) {
-            throw RejectedException.createNotFound("station", stationId);
-        }
-        return station;
-    }
-
     public long getVersion() {
         return version;
     }
@@ -163,7 +154,7 @@ public final class GridView {
     }
 
     public StationColoring getStation(String stationId) {
-        int station = requireStation(model, stationId);
+        int station = RejectedException.requireIndex(model.getStations(), "station", stationId);
         Map<String, SectionColor> sections = new LinkedHashMap<>();
         for (int node : model.getStationNodes(station)) {
             int section = model.getNodeSection(node);

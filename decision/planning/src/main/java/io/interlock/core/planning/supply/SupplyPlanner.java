@@ -2,7 +2,6 @@ package io.interlock.core.planning.supply;
 
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.IdIndex;
 import io.interlock.core.planning.NoteList;
 import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.SideEffects;
@@ -68,22 +67,14 @@ public final class SupplyPlanner {
                     "A supply plan is for one load, one station or the whole grid, but the request names both a load and a station");
         }
         if (request.load() != null) {
-            int load = requireIndex(model.getLoads(), "load", request.load());
+            int load = RejectedException.requireIndex(model.getLoads(), "load", request.load());
             return node -> model.getNodeLoads(node).contains(load);
         }
         if (request.station() != null) {
-            int station = requireIndex(model.getStations(), "station", request.station());
+            int station = RejectedException.requireIndex(model.getStations(), "station", request.station());
             return node -> model.getNodeStation(node) == station;
         }
         return node -> true;
-    }
-
-    private static int requireIndex(IdIndex elements, String elementType, String id) {
-        int index = elements.findIndex(id);
-        if (index == IdIndex.ABSENT) {
-            throw RejectedException.createNotFound(elementType, id);
-        }
-        return index;
     }
 
     /** A load that is dead in the normal state is supplied only if the request {@code namesLoad}. */

@@ -109,7 +109,7 @@ public final class EventHub implements AutoCloseable {
     /** Returns the incarnation to which the subscription belongs. */
     private static long validateSubscription(InterlockState state, Subscriber subscriber, @Nullable EventId after) {
         if (subscriber.types.contains(EventType.STATION)) {
-            GridView.requireStation(state.getModel(), subscriber.station);
+            state.requireStation(subscriber.station);
         }
         if (after != null) {
             after.validateAgainst(state);

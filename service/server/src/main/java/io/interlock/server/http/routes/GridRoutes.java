@@ -96,9 +96,7 @@ final class GridRoutes {
         return context.readState(
                 exchange,
                 state -> StationLayout.drawStation(
-                        state.getModel(),
-                        state.getEncodedModel().hash(),
-                        GridView.requireStation(state.getModel(), station)));
+                        state.getModel(), state.getEncodedModel().hash(), state.requireStation(station)));
     }
 
     private CompletableFuture<Content> resolveElement(Exchange exchange) {

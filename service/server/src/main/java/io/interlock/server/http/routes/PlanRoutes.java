@@ -5,7 +5,6 @@ import static io.vertx.core.http.HttpMethod.POST;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import io.interlock.console.view.ElementResolver;
-import io.interlock.console.view.GridView;
 import io.interlock.core.api.OpenSwitchList;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.SwitchRelease;
@@ -94,7 +93,7 @@ final class PlanRoutes {
         GridModel model = state.getModel();
         IntStream devices = station == null
                 ? IntStream.range(0, model.getSwitchCount())
-                : model.getStationPoints(GridView.requireStation(model, station))
+                : model.getStationPoints(state.requireStation(station))
                         .intStream()
                         .filter(model::isSwitch);
         return new OpenSwitchList(
