@@ -96,3 +96,8 @@ Slow checks on an unknown grid remain the problem. When all stations restarted a
 **Open.** With the second evaluator, `--iec104-percent 100 --kinds KILL_CLUSTER` fails again: 6.8 and 10.2 s against 5 s, on a shared machine.
 The leader started to decide 2.0 and 3.3 s after its election, which was not profiled. Cold checks of 50 to 400 ms then took another 0.7
 and 3.7 s of its state thread, while telemetry waited between them.
+
+## The start of a replica
+
+A suspect replica chooses a random boot nonce, and the leader appends that nonce to the log. The replica stops being suspect when it
+has applied the entry. Until its warm-up ends, it waits three times `leaderTimeoutMs` for a silent leader.

@@ -45,3 +45,10 @@ The first command through a follower after `up` (40 stations), alternately with 
 
 Only the minimum of 340 decisions ran in these trials, so the gain is probably class loading and codec introspection more than
 compilation.
+
+## A change of leader
+
+An entry names its term and its predecessor's version, and applies only there. A deposed leader discards its speculative
+state. A new leader applies the whole log first, and then resends every dispatched command that has no result. The other
+replicas send it their unanswered requests at once, each with its `requestId` or one that the replica generated. They do
+not wait for its log time, so these requests commit in the same round trip as the start of the term (`OperationReceiver`).
