@@ -56,6 +56,19 @@ record DisconnectorDuty(int device, int node1, int node2, Frame before) {
         Frame open = getOpenFrame();
         return anyOf(
                 open.reaches(node, SOURCE | features),
-                allOf(open.reaches(node, LIVE_SENSOR), not(before.reaches(node, SOURCE))));
+                allOf(open.reaches(node, LIVE_SENSOR), not(isSuppliedThroughDevice(node))));
+    }
+
+    /** Whether a source reaches {@code node} before the command, given that none does with the disconnector open. */
+    private Formula isSuppliedThroughDevice(int node) {
+        Frame open = getOpenFrame();
+        if (open.equals(before)) {
+            return Formula.of(false);
+        }
+        Formula crossesDevice = (node == node1 || node == node2)
+                ? open.reaches(node == node1 ? node2 : node1, SOURCE)
+                : matchEitherSide((near, far) -> allOf(open.connects(node, near), open.reaches(far, SOURCE)));
+        // The two sides are then separate, so only the disconnector itself can join its terminals.
+        return allOf(crossesDevice, before.withView(View.SWITCHES_ONLY).connects(node1, node2));
     }
 }
