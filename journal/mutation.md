@@ -6,7 +6,7 @@ shared machine.
 ## Runs
 
 The one full run, on commit 3f18a40, made 1,038 mutants. The tests killed 884, and 30 more timed out. 101 survived, and 23 had no coverage.
-No mutant in a rule's formula survived.
+No mutant in a rule's formula survived. The formulas of `HoldRule` and `DisconnectorDuty` changed afterwards.
 
 Some survivors widened a permit: the initial unknown readings, the set of traveling devices, the search from all portable earths, a path
 that begins at the next node, the limits of retained readings, and several branches of `Influence`. `InferenceTest` and `NetworkStateTest`

@@ -77,7 +77,10 @@ silent area. Such a permit is now exempt while its own position is unknown even 
 ## What remains unproven
 
 1. `DISCONNECTOR_IN_TRAVEL` of a close that was dispatched into a station that then fell silent. About 60 disconnectors each need cases.
-2. `EARTH_NOT_ISOLATED` and holds, where a conflict needs two disjoint paths through silent stations.
+2. The same rule during whole-grid plans with 40 commands in flight. `SupplyPlanBenchmark` at 420 stations stops at such a refusal on
+   seeds 2, 3, 18 and 19 of 1 to 20. Stating that an explaining source must feed through the disconnector fixed seed 13, but seed 2 passed
+   before it. Sharing paths between the disconnectors changed nothing.
+3. `EARTH_NOT_ISOLATED` and holds, where a conflict needs two disjoint paths through silent stations.
 
 ## Mistakes that tests found
 
