@@ -5,23 +5,28 @@ import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.grid.Value;
 import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.RecordDirectory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The simulator's record: the true and reported value of each point over time, and each movement of a drive. */
 final class FieldHistory {
     static final long MAX_READING_AGE_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final long MAX_HIDDEN_TRAVEL_NS = TimeUnit.SECONDS.toNanos(15);
 
     /**
      * One run of a drive. {@code endNs} equals {@code startNs} if it did not finish.
@@ -31,7 +36,8 @@ final class FieldHistory {
     record Movement(
             String operationId, Grid.Point device, boolean isClose, long acceptedNs, long startNs, long endNs) {}
 
-    private record Sample(boolean isOn, Value report, boolean isInTravel) {}
+    /** {@code isHidden} marks commanded travel that the station's RTU withholds from its masters. */
+    private record Sample(boolean isOn, Value report, boolean isInTravel, boolean isHidden) {}
 
     private final Grid grid;
     private final FreshnessProofs proofs;
@@ -39,6 +45,8 @@ final class FieldHistory {
     private final List<NavigableSet<Long>> tripTimesByPoint = new ArrayList<>();
     private final Map<String, Long> acceptTimesNs = new HashMap<>();
     private final Map<String, Long> endTimesNs = new HashMap<>();
+    private final Set<String> hiddenTravelStations;
+    private final Set<String> startingDevices = new HashSet<>();
     private final List<JsonNode> starts = new ArrayList<>();
     private final List<JsonNode> accidents = new ArrayList<>();
 
@@ -46,6 +54,7 @@ final class FieldHistory {
     FieldHistory(Path directory, Grid grid, FreshnessProofs proofs, long startNs, long endNs) {
         this.grid = grid;
         this.proofs = proofs;
+        hiddenTravelStations = readHiddenTravelStations(directory.resolve("simulator.json"));
         grid.listPoints().forEach(point -> samplesByPoint.add(new TreeMap<>()));
         grid.listPoints().forEach(point -> tripTimesByPoint.add(new TreeSet<>()));
         RecordDirectory.listJsonLinesFiles(directory).forEach(file -> JsonFiles.readLines(file, this::addEvent));
@@ -57,6 +66,21 @@ final class FieldHistory {
                 event.path("timeNs").asLong() < startNs || event.path("timeNs").asLong() > endNs;
         starts.removeIf(isOutsideRun);
         accidents.removeIf(isOutsideRun);
+    }
+
+    private static Set<String> readHiddenTravelStations(Path simulatorFile) {
+        if (!Files.exists(simulatorFile)) {
+            return Set.of();
+        }
+        return JsonFiles.readObject(simulatorFile)
+                .path("stations")
+                .valueStream()
+                .filter(station -> station.path("iec104")
+                        .path("behaviors")
+                        .valueStream()
+                        .anyMatch(behavior -> behavior.asText().equals("HIDDEN_TRAVEL")))
+                .map(station -> station.path("id").asText())
+                .collect(Collectors.toSet());
     }
 
     private void addEvent(JsonNode event) {
@@ -71,6 +95,7 @@ final class FieldHistory {
                                 new Sample(
                                         event.path("live").asBoolean(),
                                         volts < 0 ? Value.UNKNOWN : Value.fromBoolean(volts > 0),
+                                        false,
                                         false));
             }
             case "echo" ->
@@ -83,7 +108,10 @@ final class FieldHistory {
                     acceptTimesNs.putIfAbsent(event.path("permitId").asText(), timeNs);
                 }
             }
-            case "commandStarted" -> starts.add(event);
+            case "commandStarted" -> {
+                starts.add(event);
+                startingDevices.add(event.path("device").asText());
+            }
             case "commandExecuted" -> {
                 endTimesNs.put(event.path("permitId").asText(), timeNs);
                 // The device's latest sample is the end of this movement.
@@ -102,7 +130,10 @@ final class FieldHistory {
         if (previous != null && previous.getValue().isOn() != isClosed) {
             getTripTimesNs(device).add(timeNs);
         }
-        getSamples(device).put(timeNs, new Sample(isClosed, parsePosition(position), position.equals("INTERMEDIATE")));
+        boolean isInTravel = position.equals("INTERMEDIATE");
+        boolean isHidden =
+                startingDevices.remove(device.id()) && isInTravel && hiddenTravelStations.contains(device.station());
+        getSamples(device).put(timeNs, new Sample(isClosed, parsePosition(position), isInTravel, isHidden));
     }
 
     private static Value parsePosition(String position) {
@@ -152,6 +183,14 @@ final class FieldHistory {
         return matchesAllSamples(point, startNs, endNs, sample -> sample.report() == report)
                 ? Optional.of(report)
                 : Optional.empty();
+    }
+
+    /** Returns whether the station sent a changed value of {@code point} from {@code startNs} to {@code endNs}. */
+    boolean hasSentChange(Grid.Point point, long startNs, long endNs) {
+        Map.Entry<Long, Sample> last = getSample(point, endNs);
+        boolean isStillHidden = last.getValue().isHidden() && endNs - last.getKey() < MAX_HIDDEN_TRAVEL_NS;
+        return findConstantReport(point, startNs, isStillHidden ? last.getKey() : endNs)
+                .isEmpty();
     }
 
     /** Returns whether {@code device} reported INTERMEDIATE from {@code startNs} to {@code endNs}. */

@@ -73,7 +73,7 @@ final class PermitCheck {
         }
         return run.grid().findAttachedPoints(nodes).stream()
                 .filter(point -> point.station().equals(decision.device().station())
-                        && run.field().findConstantReport(point, startNs, endNs).isEmpty())
+                        && run.field().hasSentChange(point, startNs, endNs))
                 .findFirst();
     }
 }

@@ -8,6 +8,7 @@ import io.interlock.faultharness.recording.Exchange;
 import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.ScadaCommand;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -160,6 +161,29 @@ class RecordCheckerTest {
         run.decideClose(5, "PERMITTED", "A.Q0", "p1");
         run.decideClose(time, "DISPATCHED", "A.Q0", "p1");
         assertViolation(expected);
+    }
+
+    /** The travel starts in second 6. A station hides only commanded travel, and only for 15 s. */
+    @ParameterizedTest
+    @CsvSource({
+        "HIDDEN_TRAVEL, true, 9, false",
+        "HIDDEN_TRAVEL, true, 24, true",
+        "HIDDEN_TRAVEL, false, 9, true",
+        "UNSET_CLOCK, true, 9, true"
+    })
+    void findsDispatchAfterReportedTravel(String behavior, boolean isCommanded, double time, boolean isViolation)
+            throws IOException {
+        Files.writeString(
+                Files.createDirectories(directory.resolve("field")).resolve("simulator.json"), """
+                {"stations": [{"id": "A", "iec104": {"behaviors": ["%s"]}}]}""".formatted(behavior));
+        run.decideClose(5, "PERMITTED", "A.Q0", "p1");
+        if (isCommanded) {
+            run.startClosing(6, "p2", "A.Q9");
+        }
+        run.reportPosition(6, "A.Q9", "INTERMEDIATE");
+        run.decideClose(time, "DISPATCHED", "A.Q0", "p1");
+        assertThat(run.checkRecord(directory).getViolatedPromises().contains(Promise.SECTION_CHANGE))
+                .isEqualTo(isViolation);
     }
 
     @ParameterizedTest
