@@ -118,10 +118,10 @@ final class JvmOptions {
     private static String selectCompilerOptions(Deployment deployment) {
         List<Host> hosts = Stream.concat(deployment.replicas().stream(), deployment.gateways().stream())
                 .toList();
-        int coresPerService = Runtime.getRuntime().availableProcessors() / hosts.size();
+        int compilerThreadCount = Runtime.getRuntime().availableProcessors() / (2 * hosts.size());
         return hosts.stream().allMatch(Host::isLoopback)
                 ? "-XX:CICompilerCount=%d\n"
-                        .formatted(Math.clamp(coresPerService, MIN_COMPILER_THREADS, MAX_COMPILER_THREADS))
+                        .formatted(Math.clamp(compilerThreadCount, MIN_COMPILER_THREADS, MAX_COMPILER_THREADS))
                 : "";
     }
 
