@@ -85,5 +85,4 @@ The target is missed. The JVM takes up to 1 s to reach `main`, the election wait
 is flat. Gateways also closed all connections after 3 s without a leader, in one trial just as the leader appeared. The second column has
 the fix for that, which was not measured alone.
 
-The training run no longer has a simulated field, so that the cache holds no simulator. It thus leaves a gateway's station links untrained; that
-cost was not measured.
+The training run has its simulated field in a child process, so that the cache covers the station drivers but holds no simulator.

@@ -93,9 +93,43 @@ Slow checks on an unknown grid remain the problem. When all stations restarted a
 | With retained readings, which took 80% of the state thread's samples | 95, 125, 173, 212, 213, 287, 348, 467, 531, 1,106 |
 | The first version of the kernel, in JVMs 1 to 2 minutes old | 89, 109, 196, 229, 318; under a profiler 78, 391, 528 |
 
-**Open.** With the second evaluator, `--iec104-percent 100 --kinds KILL_CLUSTER` fails again: 6.8 and 10.2 s against 5 s, on a shared machine.
-The leader started to decide 2.0 and 3.3 s after its election, which was not profiled. Cold checks of 50 to 400 ms then took another 0.7
-and 3.7 s of its state thread, while telemetry waited between them.
+## A fourth failed check: all stations on IEC 104
+
+`scripts/fault-check --iec104-percent 100 --kinds KILL_CLUSTER` took 7 to 12 s on a shared machine. Logs and async-profiler showed the
+causes below. Only the last change was timed by itself.
+
+| Cause | Change |
+| --- | --- |
+| A restarted gateway sends 28 frames of setups before its readings. While throttled, it got one socket read for each cold check of 50 to 400 ms. After 3 s without a commit it reconnected and sent them again | It is credited half of the time by which other work delays the end of its throttling, at most 50 ms. The thread never idles while a request waits |
+| The AOT training had no stations and no replay | It has a simulator in a child process, and restarts the leader |
+| The snapshot, now with setups and point histories, was restored twice, for 0.3 to 0.5 s of CPU time | The preloaded state is installed. A snapshot follows new setups |
+| The warm-up started 2 s after the quorum, before any station was fresh | It first waits up to 3 s for one |
+| Compilers used 23 of the leader's first 34 CPU seconds, 19 of them in C2 | Less inlining, and a loopback cluster gives its compilers half of the cores |
+
+On an idle machine with 32 cores, alternately, three kills in each run, with all other changes:
+
+| Compiler threads of each JVM | Median / longest recovery, s | Kills over 5 s |
+| --- | --- | --- |
+| 4 | 5.10 / 6.26; 5.07 / 5.18; 5.04 / 5.18 | 6 of 9 |
+| **2** | 4.68 / 5.02; 4.76 / 4.96; 4.24 / 4.95 | 1 of 9 |
+
+The cost of two threads in a storm was not measured. Trials of other options at load averages of 46 to 82 were inconclusive: the same
+options took under 5 s and 11.1 s. Default compilation thresholds never exceeded 6.9 s in three kills, and C1 alone took 5.2 s.
+
+**Open.** This leaves no slack, and the target of 3 s from the launch is missed. In four kills, 80% of the stations were fresh within 0.6 s of
+the first, and the rest needed about 2 s more. We infer that these have the awkward RTU behaviors, which the check now includes by default. No
+interrogation starts before the leader has sent the catalog, and `StationDialer` then waits up to one interrogation interval to spread the
+polls. Interrogating before the catalog would overlap that time with the replicas' start; it was not tried.
+
+## Closed gateway connections
+
+If the leader's gateway connections close, it logs the loss at once, and stations are unknown until the handover. It cannot tell this case
+from dead gateways, whose stations are unreachable. Two designs were rejected on paper:
+
+- Delaying the entry until the followers report their contact would permit commands on unreachable stations meanwhile.
+- Handing over without the entry has the same effect, because a new leader keeps the logged links of gateways that never reach it.
+
+A safe design must hold all requests but openings until a follower proves a contact after the close. It was not built.
 
 ## The start of a replica
 
