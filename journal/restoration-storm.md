@@ -55,3 +55,10 @@ With the new rules, 7 faults on 100 stations, and a machine load above 100, 11,5
 `OPERATING_WINDOW` failed in 4 of 1,028 cases: two breaker commands at silent stations had windows of about 30 s, not 14 s. A
 gateway repeats a silent station's last watermark to each new leader, which took the watermark's whole age as the error of its
 clock sample. A repeated sample now keeps its earlier bound.
+
+## Operating windows after a late watermark
+
+The fault check found 18 of 279 blocked openings beyond the window: 29.7 s for an IEC 104 breaker, instead of 22.4. Its station had
+been silent for 7 s when the leader changed gateway, and the whole age of the new stream's first watermark counted as clock error.
+An IEC 104 stream runs on its gateway's clock, so a snapshot now says when that clock was last compared with log time. Within one
+stream, a late watermark keeps the bound of the one before it.

@@ -69,8 +69,19 @@ public record StationReport(
      * The readings were true at {@code logTimeMs}, a lower bound in the log time of {@code term}.
      *
      * @param stationClockMs the station's monotonic clock when it echoed the probe
+     * @param clockSampleLogTimeMs a later log time at which the two clocks still had this difference, apart from drift
      */
-    public record Watermark(long term, long logTimeMs, long stationClockMs) {}
+    public record Watermark(
+            long term,
+            long logTimeMs,
+            long stationClockMs,
+
+            @SinceLevel(value = 2, omittable = true) @Nullable
+            Long clockSampleLogTimeMs) {
+        public Watermark(long term, long logTimeMs, long stationClockMs) {
+            this(term, logTimeMs, stationClockMs, null);
+        }
+    }
 
     /** Returns false if the report only advances the sequence number or the watermark. */
     public boolean hasData() {

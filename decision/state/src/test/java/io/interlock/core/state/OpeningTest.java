@@ -26,6 +26,7 @@ import io.interlock.core.telemetry.StationReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Openings beside other commands, on {@link StateFixtures#createRing}. Closing c.ac needs b.ab, and moving Q2 the coupler. */
@@ -92,6 +93,39 @@ class OpeningTest {
         Decision opening = requestOpening("coupler");
         assertAccepted(opening);
         assertThat(opening.notes()).anyMatch(note -> note.contains(transfer.permitId()) && note.contains("in doubt"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, 0, 0", "false, false, 3000, 3000", "true, true, 0, 0", "true, false, 0, 7000"})
+    void boundsTheDeliveryAfterALateWatermark(
+            boolean isNewEpoch, boolean hasClockSample, long probeDelayMs, long expectedErrorMs) {
+        interlock.advanceTime(1_000);
+        interlock.advanceSilently(8_000);
+        StationReport report = interlock.createSnapshotReport("A");
+        StationReport.Watermark late = interlock.createWatermark(7_000);
+        interlock.sendReports(
+                "g1",
+                new StationReport(
+                        "A",
+                        report.epoch() + (isNewEpoch ? 1 : 0),
+                        report.fromSequence(),
+                        report.toSequence(),
+                        report.snapshot(),
+                        List.of(),
+                        List.of(),
+                        new StationReport.Watermark(
+                                late.term(),
+                                late.logTimeMs(),
+                                late.stationClockMs() + probeDelayMs,
+                                hasClockSample ? interlock.getNowMs() : null)));
+
+        StationStream stream = interlock
+                .getState()
+                .getTables()
+                .stations()
+                .getStream(interlock.getState().requireStation("A"));
+        assertThat(stream.getAgeMs(interlock.getNowMs())).isEqualTo(7_000);
+        assertThat(stream.getDeadlineErrorMs(interlock.getNowMs())).isBetween(expectedErrorMs, expectedErrorMs + 500);
     }
 
     @Test

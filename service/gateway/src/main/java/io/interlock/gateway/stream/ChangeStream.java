@@ -183,8 +183,10 @@ public final class ChangeStream {
     /** Adds everything unsent to {@code reports}, and returns false if the stream has ended. */
     public synchronized boolean drainReports(LogClock clock, List<StationReport> reports) {
         boolean needsSnapshot = hasGap || isSnapshotRequested;
+        // The clock of a private stream is the gateway's own, so it is known now, however old the readings are.
+        Long clockSampleLogTimeMs = needsSnapshot && header.isPrivate() ? clock.getLatestLogTimeMs() : null;
         Watermark watermark = isWatermarkUnsent || needsSnapshot
-                ? new Watermark(clock.getTerm(), clock.toLogTimeMs(freshAtNs), stationClockMs)
+                ? new Watermark(clock.getTerm(), clock.toLogTimeMs(freshAtNs), stationClockMs, clockSampleLogTimeMs)
                 : null;
         if (!hasGap) {
             reports.add(new StationReport(

@@ -17,11 +17,13 @@ public final class LogClock {
     private final long term;
     private long sampleLogTimeMs;
     private long sampleArrivalNs;
+    private long latestArrivalNs;
 
     public LogClock(long term, long logTimeMs, long arrivalNs) {
         this.term = term;
         this.sampleLogTimeMs = logTimeMs;
         this.sampleArrivalNs = arrivalNs;
+        this.latestArrivalNs = arrivalNs;
     }
 
     public long getTerm() {
@@ -30,10 +32,16 @@ public final class LogClock {
 
     /** Keeps the sample if it gives a tighter bound than the current one. */
     public void addSample(long logTimeMs, long arrivalNs) {
+        latestArrivalNs = arrivalNs;
         if (logTimeMs > toLogTimeMs(arrivalNs)) {
             sampleLogTimeMs = logTimeMs;
             sampleArrivalNs = arrivalNs;
         }
+    }
+
+    /** Returns the converted arrival time of the latest heartbeat. */
+    long getLatestLogTimeMs() {
+        return toLogTimeMs(latestArrivalNs);
     }
 
     public long toLogTimeMs(long monotonicTimeNs) {

@@ -13,6 +13,7 @@ import io.interlock.core.telemetry.StationReport.Snapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies logged telemetry, which the leader has already validated and deduplicated, to readings and permits. */
@@ -85,14 +86,22 @@ final class TelemetryApplier {
         if (watermark == null || transaction.getFormatLevel() == FormatLevel.OLDEST) {
             return previous.clockErrorMs();
         }
-        long errorMs = transaction.getLogTimeMs() - watermark.logTimeMs();
+        long sampleLogTimeMs = Math.max(
+                watermark.logTimeMs(), Objects.requireNonNullElse(watermark.clockSampleLogTimeMs(), Long.MIN_VALUE));
+        long errorMs = Math.max(0, transaction.getLogTimeMs() - sampleLogTimeMs);
         StationReport.Watermark earlier = previous.hasEpoch(report.epoch()) ? previous.watermark() : null;
         Long earlierErrorMs = previous.clockErrorMs();
-        if (earlier == null || earlierErrorMs == null || earlier.stationClockMs() != watermark.stationClockMs()) {
+        if (earlier == null || earlierErrorMs == null) {
             return errorMs;
         }
-        // A gateway repeats the last clock sample of a silent station to each new leader. Its bound still holds.
-        return Math.min(errorMs, earlierErrorMs + Math.max(0, earlier.logTimeMs() - watermark.logTimeMs()));
+        // A sample can arrive seconds late, behind a backlog or repeated to a new leader. The earlier bound still
+        // holds,
+        // plus drift and whatever the sample has gained on log time.
+        long elapsedMs = watermark.logTimeMs() - earlier.logTimeMs();
+        long gainMs = Math.max(0, watermark.stationClockMs() - earlier.stationClockMs() - elapsedMs);
+        return Math.min(
+                errorMs,
+                earlierErrorMs + gainMs + Math.ceilDiv(Math.max(0, elapsedMs), TrackedPermit.CLOCK_RATE_DIVISOR));
     }
 
     private void applySnapshot(int station, Snapshot snapshot, boolean bridgesGap) {
