@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /**
  * Times the whole-grid supply plan after each seed's storm, runs it, and compares the result with an independent search.
- * Arguments: a station count or model file, the first seed and the seed count. Any refusal or accident ends the run.
+ * Arguments: a station count or model file, the first seed and the seed count. An accident or a decided refusal ends the run.
  */
 public final class SupplyPlanBenchmark {
     private static final double MIN_RESTORED_PERCENT = 99;
@@ -20,7 +20,8 @@ public final class SupplyPlanBenchmark {
         long firstSeed = Long.parseLong(args[1]);
         int restorableCount = 0;
         int missedCount = 0;
-        System.out.println("seed  plan ms  orders  steps  longest chain  restorable  missed 1st  missed  restored %");
+        System.out.println(
+                "seed  plan ms  orders  steps  longest chain  restorable  missed 1st  missed  restored %  undecided");
         for (long seed = firstSeed; seed < firstSeed + Long.parseLong(args[2]); seed++) {
             RestorationTrial trial = new RestorationTrial(model, seed);
             long startNs = System.nanoTime();
@@ -31,7 +32,7 @@ public final class SupplyPlanBenchmark {
             restorableCount += result.restorableCount();
             missedCount += result.missedCount();
             System.out.printf(
-                    "%4d %8.0f %7d %6d %14d %11d %11d %7d %11.2f%n",
+                    "%4d %8.0f %7d %6d %14d %11d %11d %7d %11.2f %10d%n",
                     seed,
                     durationMs,
                     plan.orders().size(),
@@ -42,7 +43,8 @@ public final class SupplyPlanBenchmark {
                     result.restorableCount(),
                     result.missedByFirstPlanCount(),
                     result.missedCount(),
-                    percent);
+                    percent,
+                    trial.getUndecidedCount());
             if (Boolean.getBoolean("verbose")) {
                 result.explanations().forEach(group -> System.out.println("  missed " + group));
             }

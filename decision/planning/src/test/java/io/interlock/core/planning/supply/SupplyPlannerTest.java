@@ -149,6 +149,7 @@ class SupplyPlannerTest {
         for (int seed = 1; seed <= 6; seed++) {
             RestorationTrial trial = new RestorationTrial(GridGenerator.generate(80, seed), seed);
             RestorationTrial.Result result = trial.executePlans(trial.createPlan());
+            assertThat(trial.getUndecidedCount()).isZero();
             restorableCount += result.restorableCount();
             missedCount += result.missedCount();
         }
@@ -189,7 +190,7 @@ class SupplyPlannerTest {
     }
 
     private List<String> executePlan(SupplyPlan plan) {
-        OrderRunner.runOrders(grid, plan, 1);
+        assertThat(OrderRunner.runOrders(grid, plan, 1)).isZero();
         return listDevices(plan);
     }
 
