@@ -38,6 +38,8 @@ Its effect on a takeover is in [failure detection](failure-detection.md).
 
 ## Idle checks
 
+They have since been [deleted](storm-latency.md#warm-ups-each-removed-alone).
+
 At ten times the size and full load from the first second, the leader gave no answer for up to 240 ms. A profile showed the first
 checks filling the search caches of the real grid, in cold code. The warm-up cannot do that, because it has its own small grid.
 `IdleChecker` checks one random command in each 20 ms tick while no user sends any.

@@ -3,7 +3,7 @@
 **Problem.** An hour at tenfold load on [separate machines](separate-machines.md) had p99 33 ms against a target of 25, while short
 runs on one machine had 8 ms.
 
-All figures are from one run of 240 s on 9761c4e, with the hosts of the [tenfold hour](../docs/scale.md#an-hour-at-tenfold-load).
+All figures are from one run of 240 s on 9761c4e, with the hosts of the [tenfold load](../docs/scale.md#large-grids).
 async-profiler ran in each replica, and its cost was not measured. Each answer's time was matched with the collector logs and
 with UDP round trips between the hosts.
 
