@@ -53,8 +53,9 @@ a silent station must be released by name when it returns. `release --all` cover
 
 ## On the proof kernel
 
-On a shared 32-core machine, seeds 1 to 20 again restored 99.75%, in 0.3 to 1.8 s a plan. Two larger trials fell short:
+On a shared 32-core machine, seeds 1 to 20 again restored 99.75%, in 0.3 to 2.0 s a plan. After the searches were bounded, four
+seeds met undecided conflicts, so the benchmark now repeats and counts those steps (22). Two larger trials fell short:
 
-- At 4,200 stations, seed 1 stops at a step that is refused for an undecided conflict with another order's dispatched close.
+- At 4,200 stations, seed 1 stops at a step that is refused as undecided (`DISCONNECTOR_IN_TRAVEL`), while other orders are under way.
 - On the French grid with an overlay, seed 1 takes 5.1 s and restores 77.8% of the search's upper bound. Most of the 121 groups of
   missed loads are explained by a tag (54) or an unknown reading (58). Whether they are safely restorable was not examined.
