@@ -266,6 +266,61 @@ to `837aafe` under load passed too. This check repeated neither on `9fe8198`.
 Reading the changes from G to H found no safety bug. They add no test for two branches: a leader that never had a bound on
 log time, and the stream selection with a third linked gateway.
 
+## Checks of version 2.0.0
+
+### Changes to the checks
+
+- `ANSWER_TIME` timed only the storm's Java client, so a default run left the 250 ms untested. It now also times the harness's
+  commands and the SCADA's selects between faults. This made runs fail that would have passed.
+- `OVERRIDES` did not list `BYPASS_REMOVAL` as overridable. No run had hit that.
+- `SECTION_CHANGE` failed twice. Both times a neighboring disconnector was in commanded travel at a `HIDDEN_TRAVEL` station: the
+  record said INTERMEDIATE, but the RTU had sent nothing. The check now skips just that case, for the 15 s that the RTU hides it.
+  The change had a second, independent review.
+- `upgrade-check` stopped at a failed request, before its audits and restores. It now fails for that last.
+
+### Before the last fixes
+
+VMs have 8 cores for the whole cluster, the field and the harness, and reached load averages of 14 to 31.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 6e5e4fc | five fault checks | did not start: the copied class path lacked a jar |
+| 93684c9 | 420 stations, VM, with and without the storm | did not start: listening ports lay in the ephemeral range (fixed in 9469841) |
+| 93684c9 | 100 stations, VM, 20 faults | `ANSWER_TIME` 520 of 2,368 |
+| 93684c9 | the same with the storm | `ANSWER_TIME` 12,013 of 23,882; `RECOVERY` 7.8 s after a cluster kill |
+| 93684c9 | 42 stations, storm, seed 2, VM, 12 faults | `ANSWER_TIME` 252 of 7,543; `SECTION_CHANGE` 1 |
+| 93684c9 | 420 stations, storm, 32 shared cores, 8 faults | `ANSWER_TIME` 2,437 of 9,686; `SECTION_CHANGE` 1; `OPERATING_WINDOW` 18 of 279 |
+| 6e5e4fc | simulation | 2,000 seeds and 100 pilot seeds pass; IEC 104 seeds 36 and 126 of 1,000 fail liveness |
+| 93684c9 | simulation | the same 1,000 IEC 104 seeds pass |
+| 6e5e4fc | upgrade, replicas first, 100 stations, VM | 16 failed requests; 655 of 20,754 late |
+| 93684c9 | upgrade, gateways first, 100 stations, VM | 288 failed requests; 2,174 of 20,541 late |
+| 6e5e4fc | demo, 40 stations, bare JRE | passes |
+
+- `OPERATING_WINDOW` was a bug: a silent station changed gateway, and the age of its readings lengthened the window to 29.7 s.
+  Fixed in 1ecaa18.
+- In seed 36, a false `WRONG_DEVICE_MOVED` locked a breaker. 1d2c569 stops blaming commanded travel for that.
+- In seed 126, six dispatches in a row moved nothing. Its RTU may have ignored each select, as one behavior does with every fourth.
+  That is unproven, and the seed may pass only because later commits changed its timing.
+
+### Final runs
+
+All ran on 1ecaa18. Rows that a result does not name had no violation. There was no time for 200 faults.
+
+| Run | Result |
+| --- | --- |
+| 420 stations, 32 shared cores, 36 faults | `ANSWER_TIME` 164 of 3,035, at most 1.0 s; `RECOVERY` 5.1 s after a cluster kill. Every row had cases |
+| the same with the storm, 8 faults | `ANSWER_TIME` 9,090 of 18,809, median 231 ms. `OPERATING_WINDOW` holds in 83 cases |
+| 420 stations, storm, VM, 12 faults | `ANSWER_TIME` 13,387 of 22,868; `RECOVERY` 5.2 and 14.2 s |
+| the same, seed 3 | `ANSWER_TIME` 7,477 of 15,739; `RECOVERY` 6.3 s. A trip made one movement unsafe |
+| 420 stations, one VM for each process, 4 replica kills | `ANSWER_TIME` 239 of 14,546, p99 338 ms. No `audit verify` |
+| the same with the storm | `ANSWER_TIME` 1,203 of 18,933, p99 671 ms. No `audit verify` |
+| a first attempt at both | did not start: the harness ignores `caCertificatePem` |
+| simulation | 10,000 seeds and 100 pilot seeds pass |
+| simulation with IEC 104, 8,000 seeds | liveness fails: in 630 and 5733 a close does not succeed within 70 s, and in 5193 the cluster is not healthy in time |
+| upgrade, replicas first, 420 stations, VM | 24 failed requests; 450 of 20,705 late. Audits and both restores pass |
+| upgrade, gateways first, 420 stations, VM | the load ended before the upgrade, so no restore ran; 93 failed requests; 1,423 of 20,672 late; 6 verification mismatches |
+| demo from the archive, 420 stations, bare JRE | passes |
+
 ## Planted bugs
 
 Each is a patched class ahead of the service's own, with 12 stations and two faults.
@@ -284,3 +339,12 @@ durability: the flag describes the reply to a retry, and every logged field is s
 Since 1.0.0, `countGaps` in the gateway tests accepts overlapping ranges, which the protocol now sends on purpose.
 `CommandPathWarmUpTest` replaces the tests of two deleted warm-ups, and `LargeGridTest` the silent-grid case of
 `CommandCheckerTest`. `FailoverBenchmark` only gained a fault.
+
+`PilotSimulationTest` requires a refusal for each accident. The simulator blames a traveling disconnector when a later close
+makes it unsafe, so demanding a refusal of that disconnector was wrong. The first replacement was too loose, because any refused
+close during the travel counted. Since fee8369 the refusal must name the disconnector, which is as strict as the promise.
+
+`ScadaCheck.isRepetition` now needs a movement that the second dispatch cannot have caused. That is right: otherwise the first
+may have failed, and a retry is allowed.
+
+`FaultRunTest` still has `--planned-outages` and ten times the default leader timeout, and asserts neither time.
