@@ -311,15 +311,29 @@ All ran on 1ecaa18. Rows that a result does not name had no violation. There was
 | 420 stations, 32 shared cores, 36 faults | `ANSWER_TIME` 164 of 3,035, at most 1.0 s; `RECOVERY` 5.1 s after a cluster kill. Every row had cases |
 | the same with the storm, 8 faults | `ANSWER_TIME` 9,090 of 18,809, median 231 ms. `OPERATING_WINDOW` holds in 83 cases |
 | 420 stations, storm, VM, 12 faults | `ANSWER_TIME` 13,387 of 22,868; `RECOVERY` 5.2 and 14.2 s |
+| the same, seed 2 | `ANSWER_TIME` 12,388 of 22,490; `RECOVERY` 9.9 s |
 | the same, seed 3 | `ANSWER_TIME` 7,477 of 15,739; `RECOVERY` 6.3 s. A trip made one movement unsafe |
+| 420 stations, VM, 24 faults | `ANSWER_TIME` 8,643 of 13,385; `RECOVERY` 10.5 and 13.7 s |
+| 100 stations, VM, 58 faults | `ANSWER_TIME` 642 of 5,941; `RECOVERY` 7.3 s |
+| 42 stations, storm, seed 2, VM, 36 faults | `ANSWER_TIME` 3,485 of 20,081; `RECOVERY` 5.4 s; `LOGGED_TIMELY_EXECUTION` 1 of 4,257 |
 | 420 stations, one VM for each process, 4 replica kills | `ANSWER_TIME` 239 of 14,546, p99 338 ms. No `audit verify` |
 | the same with the storm | `ANSWER_TIME` 1,203 of 18,933, p99 671 ms. No `audit verify` |
 | a first attempt at both | did not start: the harness ignores `caCertificatePem` |
 | simulation | 10,000 seeds and 100 pilot seeds pass |
-| simulation with IEC 104, 8,000 seeds | liveness fails: in 630 and 5733 a close does not succeed within 70 s, and in 5193 the cluster is not healthy in time |
+| simulation with IEC 104, 10,000 seeds | 630, 5193, 5733 and 8023 fail liveness |
 | upgrade, replicas first, 420 stations, VM | 24 failed requests; 450 of 20,705 late. Audits and both restores pass |
-| upgrade, gateways first, 420 stations, VM | the load ended before the upgrade, so no restore ran; 93 failed requests; 1,423 of 20,672 late; 6 verification mismatches |
+| upgrade, gateways first, 420 stations, VM | the load ended before the upgrade, so no restore ran; 93 failed requests; 1,423 of 20,672 late; mismatches only on 1.0.0 followers. Audits pass |
+| the same on another VM | 189 failed requests; 1,247 of 20,512 late; no mismatch. Stopped before its audits and restores had ended |
 | demo from the archive, 420 stations, bare JRE | passes |
+
+These remain open:
+
+- The late execution was a logged close, sent during a 5 s `PAUSE_FIELD` to an `OPERATE_ON_SELECT` station. The RTU started it on
+  resuming, 4.39 s after the SCADA's execute, against a limit of 4 s. A gateway cannot recall a select. No accident followed.
+- In seeds 630 and 5733, as earlier in 126, five or more dispatches in a row move nothing at a fresh station. The cause is unproven.
+- In seed 5193, one station is not fresh in time.
+- In seed 8023, one replica still has an empty disk, and both others, the leader included, are "catching up before it votes".
+  Whether that ends by itself is unknown.
 
 ## Planted bugs
 
