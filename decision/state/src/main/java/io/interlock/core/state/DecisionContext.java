@@ -27,9 +27,12 @@ record DecisionContext(
         if (value.isBlank()) {
             throw RejectedException.createInvalid(field + " must not be blank");
         }
-        if (value.length() > maxLength) {
-            throw RejectedException.createInvalid(
-                    field + " has " + value.length() + " characters; the limit is " + maxLength);
+        validateLength(field, value.length(), maxLength);
+    }
+
+    static void validateLength(String field, long length, int maxLength) {
+        if (length > maxLength) {
+            throw RejectedException.createInvalid(field + " has " + length + " characters; the limit is " + maxLength);
         }
     }
 

@@ -29,6 +29,7 @@ final class RequestRouter {
         if (requestId != null) {
             DecisionContext.validateText("requestId", requestId, DecisionContext.MAX_NAME_LENGTH);
         }
+        RequestLimits.validateRequest(submission.request());
         try {
             int formatLevel = context.state().getFormatLevel();
             FormatConverter.requireLevel(submission, formatLevel);
