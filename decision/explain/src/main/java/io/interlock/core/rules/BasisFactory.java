@@ -21,12 +21,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Selects, from the support of a proof, the readings that tell an operator why the command is safe. */
 record BasisFactory(TopologyState state, ReasonTexts texts) {
     private static final int MAX_DEVICES_PER_READING = 3;
 
-    PermitBasis explainApproval(Verdict.Approval approval) {
+    PermitBasis explainApproval(Verdict.Approval approval, PermitBasis.@Nullable Waiver waiver) {
         GridModel model = state.getModel();
         IntSet knownPoints = new IntOpenHashSet();
         IntSet significantPoints = new IntLinkedOpenHashSet();
@@ -63,7 +64,8 @@ record BasisFactory(TopologyState state, ReasonTexts texts) {
                         + reading.name().toLowerCase(Locale.ROOT));
             }
         }
-        return new PermitBasis(texts.formatBasis(clauses, knownPoints), List.copyOf(readings), knownPoints.size());
+        return new PermitBasis(
+                texts.formatBasis(clauses, knownPoints, waiver), List.copyOf(readings), knownPoints.size());
     }
 
     private boolean isOpenBoundary(int point) {

@@ -170,7 +170,12 @@ public final class CommandEvaluator {
 
     /** Says why the command of {@code approval} is permitted. */
     public PermitBasis explainApproval(Verdict.Approval approval) {
-        return new BasisFactory(state, texts).explainApproval(approval);
+        return explainApproval(approval, null);
+    }
+
+    /** {@code waiver} is null unless the approval depends on an override. */
+    public PermitBasis explainApproval(Verdict.Approval approval, PermitBasis.@Nullable Waiver waiver) {
+        return new BasisFactory(state, texts).explainApproval(approval, waiver);
     }
 
     /** Proofs of overrides and of the absence of conflicts are not logged, so {@code search} finds them again. */

@@ -49,6 +49,8 @@ enum MessageTemplate {
     SEARCH_INCOMPLETE("too many positions are uncertain to prove it safe within the work limit"),
     BASIS("Permitted because {readings}{age}."),
     NO_RULE_VIOLATED("Permitted because no rule restricts this command here."),
+    OVERRIDE_BASIS("Permitted only because override {override} waives {rules}."),
+    OTHER_RULES_BASIS(" The other rules pass because {readings}{age}."),
     SENSOR_IGNORED("The {device} is out of service and was ignored."),
     BYPASS_WARNING(
             "Warning: {device} is in travel, and this opening may remove its bypass and put it under load. Unknown readings leave that undetermined."),

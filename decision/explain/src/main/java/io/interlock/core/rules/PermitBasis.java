@@ -1,6 +1,7 @@
 package io.interlock.core.rules;
 
 import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.rules.ReasonCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param readingCount the number of all such readings
  */
 public record PermitBasis(String summary, List<KnownReading> readings, int readingCount) {
+    /** The override without which the command would have been refused with {@code codes}. */
+    public record Waiver(String overrideId, List<ReasonCode> codes) {}
+
     /** {@code ageMs} is the time since the station last confirmed {@code reading}. */
     public record KnownReading(
             String device,

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Describes commands, permits and unknown readings by their display names. */
 final class ReasonTexts {
@@ -127,12 +128,20 @@ final class ReasonTexts {
     }
 
     /** Returns the sentence for a permit whose proof relies on {@code knownPoints}, of which {@code clauses} name some. */
-    String formatBasis(List<String> clauses, IntSet knownPoints) {
-        if (clauses.isEmpty()) {
-            return MessageTemplate.NO_RULE_VIOLATED.formatText(Map.of());
+    String formatBasis(List<String> clauses, IntSet knownPoints, PermitBasis.@Nullable Waiver waiver) {
+        if (waiver == null) {
+            return clauses.isEmpty()
+                    ? MessageTemplate.NO_RULE_VIOLATED.formatText(Map.of())
+                    : formatReadings(MessageTemplate.BASIS, clauses, knownPoints);
         }
+        String rules = joinItems(waiver.codes().stream().map(ReasonCode::name).toList(), 0);
+        return MessageTemplate.OVERRIDE_BASIS.formatText(Map.of("override", waiver.overrideId(), "rules", rules))
+                + (clauses.isEmpty() ? "" : formatReadings(MessageTemplate.OTHER_RULES_BASIS, clauses, knownPoints));
+    }
+
+    private String formatReadings(MessageTemplate template, List<String> clauses, IntSet knownPoints) {
         long ageMs = knownPoints.intStream().mapToLong(ages::getAgeMs).max().orElseThrow();
-        return MessageTemplate.BASIS.formatText(Map.of(
+        return template.formatText(Map.of(
                 "readings", String.join("; ", clauses), "age", ageMs < 0 ? "" : ", " + formatAge(ageMs) + " old"));
     }
 

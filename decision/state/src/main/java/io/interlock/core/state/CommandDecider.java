@@ -22,6 +22,7 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.rules.PermitBasis;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.rules.Remedies;
 import io.interlock.core.rules.Verdict;
@@ -53,6 +54,7 @@ final class CommandDecider {
     private final List<String> notes = new ArrayList<>();
     private final List<Permit> preemptedPermits = new ArrayList<>();
     private Verdict.@Nullable Approval approval;
+    private List<ReasonCode> overriddenCodes = List.of();
 
     /** Creates a decider for one decision. */
     CommandDecider(DecisionContext context) {
@@ -216,6 +218,8 @@ final class CommandDecider {
             return verdict.reasons();
         }
         if (verdict.approval() != null) {
+            overriddenCodes =
+                    verdict.reasons().stream().map(Reason::code).distinct().toList();
             verdict.reasons().forEach(reason -> notes.add("Overridden " + reason.code() + ": " + reason.message()));
             return List.of();
         }
@@ -330,6 +334,12 @@ final class CommandDecider {
         };
     }
 
+    private PermitBasis.@Nullable Waiver findWaiver(@Nullable Permit permit) {
+        return permit == null || permit.overrideId() == null || overriddenCodes.isEmpty()
+                ? null
+                : new PermitBasis.Waiver(permit.overrideId(), overriddenCodes);
+    }
+
     private record Target(String station, String device, Action action, boolean synchronize) {}
 
     private EntryContent.Answer createAnswer(
@@ -371,7 +381,7 @@ final class CommandDecider {
                 permitId,
                 preemptedPermits.stream().map(Permit::id).toList(),
                 SafetyChecker.EVALUATOR_VERSION,
-                logged == null ? null : checker.getEvaluator().explainApproval(logged));
+                logged == null ? null : checker.getEvaluator().explainApproval(logged, findWaiver(permit)));
         return new EntryContent.Answer(
                 new Receipt(new Submission(user.name(), request), decision),
                 record,

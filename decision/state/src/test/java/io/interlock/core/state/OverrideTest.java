@@ -55,6 +55,17 @@ class OverrideTest {
     }
 
     @Test
+    void namesTheOverrideInTheBasisOfThePermitAndTheDispatch() {
+        String overrideId = createApprovedOverride();
+        String expected = "Permitted only because override " + overrideId + " waives LOAD_INTERRUPTION.";
+
+        Decision permit = openFeeder(overrideId);
+
+        assertThat(permit.basis().summary()).startsWith(expected).doesNotContain("no rule");
+        assertThat(interlock.dispatchPermit(permit).basis().summary()).startsWith(expected);
+    }
+
+    @Test
     void refusesAFurtherLoad() {
         String overrideId = createApprovedOverride();
         interlock.changePoint("extension", PointValue.CLOSED);
