@@ -1,8 +1,8 @@
 package io.interlock.client;
 
-import io.interlock.core.InvalidInputException;
-import io.interlock.protocol.codec.Json;
+import io.interlock.protocol.codec.ExtensibleCodes;
 import io.interlock.protocol.http.Problem;
+import java.io.IOException;
 
 /**
  * An error response. Status 503 also stands for a timeout or a lost connection: the outcome is unknown until a retry
@@ -22,8 +22,10 @@ public final class ApiException extends RuntimeException {
 
     static ApiException fromResponse(int status, byte[] body) {
         try {
-            return new ApiException(status, Json.read(body, Problem.class).detail());
-        } catch (InvalidInputException e) {
+            return new ApiException(
+                    status,
+                    ExtensibleCodes.REPLY_READER.readValue(body, Problem.class).detail());
+        } catch (IOException e) {
             return new ApiException(status, "the response is not a problem document; check the replica URL");
         }
     }

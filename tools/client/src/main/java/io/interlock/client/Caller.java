@@ -2,9 +2,8 @@ package io.interlock.client;
 
 import static io.interlock.protocol.http.PathSegments.encodeSegment;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectReader;
 import io.interlock.client.ApiCall.RetryPolicy;
+import io.interlock.protocol.codec.ExtensibleCodes;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.ApiHeaders;
 import io.vertx.core.Future;
@@ -24,10 +23,6 @@ import java.util.stream.Collectors;
 
 /** Encodes the requests and decodes the responses of one user. */
 final class Caller {
-    /** A newer replica may add fields. */
-    private static final ObjectReader READER =
-            Json.getMapper().reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
-
     private final InterlockClient client;
     private final String token;
 
@@ -107,7 +102,7 @@ final class Caller {
 
     private static <T> T decodeReply(Buffer reply, Class<T> type) {
         try {
-            return READER.readValue(reply.getBytes(), type);
+            return ExtensibleCodes.REPLY_READER.readValue(reply.getBytes(), type);
         } catch (IOException e) {
             throw new UncheckedIOException("the response is not a valid " + type.getSimpleName(), e);
         }

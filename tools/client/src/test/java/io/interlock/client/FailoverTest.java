@@ -3,8 +3,13 @@ package io.interlock.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.interlock.core.api.Acknowledgement;
+import io.interlock.core.api.WhatIfRequest;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.model.Action;
+import io.interlock.core.rules.Reason;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.Problem;
 import io.vertx.core.Vertx;
@@ -32,6 +37,7 @@ import org.junit.jupiter.api.Test;
 /** Runs the client against three scripted replicas. */
 class FailoverTest {
     private static final Acknowledgement REPLY = new Acknowledgement(7);
+    private static final WhatIfRequest PREVIEW = new WhatIfRequest("Q0", Action.CLOSE, false, null, false);
 
     private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
     private final BlockingQueue<String> receivedBodies = new LinkedBlockingQueue<>();
@@ -48,6 +54,34 @@ class FailoverTest {
         Session session = connect(60_000, List.of(request -> {}, failWith(503), FailoverTest::sendReply));
         assertThat(session.commitNoOperation().join()).isEqualTo(REPLY);
         assertThat(Set.copyOf(receivedBodies)).singleElement().asString().contains("requestId");
+    }
+
+    @Test
+    void readsTheCodesAndFieldsOfANewerReplica() {
+        Session session = connect(60_000, List.of(request -> request.response().end(formatPreview("REFUSED"))));
+        assertThat(session.previewCommand(PREVIEW).join().reasons())
+                .extracting(Reason::code, Reason::message)
+                .containsExactly(tuple(ReasonCode.UNRECOGNIZED, "Too hot."));
+    }
+
+    @Test
+    void neverGuessesAnUnknownOutcome() {
+        Session session = connect(60_000, List.of(request -> request.response().end(formatPreview("DEFERRED"))));
+        assertThatThrownBy(session.previewCommand(PREVIEW)::join).hasStackTraceContaining("DEFERRED");
+    }
+
+    @Test
+    void readsAProblemWithAnExtensionMember() {
+        Session session = connect(
+                60_000, List.of(request -> request.response().setStatusCode(409).end("""
+                {"type": "about:blank", "title": "Conflict", "status": 409, "detail": "scripted", "hint": 1}""")));
+        assertThatThrownBy(session.commitNoOperation()::join).hasRootCauseMessage("scripted (HTTP 409)");
+    }
+
+    private static String formatPreview(String outcome) {
+        return """
+                {"outcome": "%s", "networkVersion": 1, "newField": [1], "reasons": [
+                 {"code": "OVERHEATING", "mode": "LOCKED", "certainty": "CERTAIN", "message": "Too hot."}]}""".formatted(outcome);
     }
 
     @Test

@@ -31,7 +31,7 @@ public final class Remedies {
             case PERMIT_EXPIRED, PERMIT_CANCELLED, PERMIT_PREEMPTED, SECTION_CHANGED -> "; request a new permit";
             case KIND_UNCONFIRMED -> "; set its kind in the import overlay";
             case UNDELIVERABLE -> "; restore the station's link first";
-            case ALREADY_IN_POSITION, PERMIT_USED, ADDRESS_UNVERIFIED, SHADOW_MODE -> "";
+            case ALREADY_IN_POSITION, UNRECOGNIZED, PERMIT_USED, ADDRESS_UNVERIFIED, SHADOW_MODE -> "";
         };
     }
 }

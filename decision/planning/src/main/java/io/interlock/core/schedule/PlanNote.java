@@ -54,6 +54,8 @@ public record PlanNote(Kind kind, String message, List<String> ids) {
         /** Why the standard switching does not clear a refusal. It has no ids. */
         OBSTACLE,
         /** Another request that would succeed. It has no ids. */
-        ALTERNATIVE
+        ALTERNATIVE,
+        /** Never sent: the client's substitute for a code that is newer than itself. */
+        UNRECOGNIZED
     }
 }

@@ -47,7 +47,9 @@ public record SupplyPlan(
         /** A station is silent or a reading is unknown. The load may have supply. */
         UNKNOWN_READING,
         /** The load is disconnected in the model's normal state, or only out-of-service equipment leads to it. */
-        OUT_OF_SERVICE
+        OUT_OF_SERVICE,
+        /** Never sent: the client's substitute for a code that is newer than itself. */
+        UNRECOGNIZED
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.interlock.core.api;
 
+import io.interlock.core.format.SinceLevel;
+
 /** The kind of an {@link Alarm}. */
 public enum AlarmCode {
     REPLY_CONTRADICTS_EVENT(false),
@@ -14,7 +16,10 @@ public enum AlarmCode {
     COMMAND_FAILED(true),
     REPEATED_TRIP(true),
     LOADS_LOST(true),
-    TRIP(true);
+    TRIP(true),
+    /** Never sent: the client's substitute for a code that is newer than itself. */
+    @SinceLevel(3)
+    UNRECOGNIZED(false);
 
     private final boolean isOccurrence;
 

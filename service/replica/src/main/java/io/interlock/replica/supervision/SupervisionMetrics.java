@@ -9,6 +9,7 @@ import io.interlock.core.api.Movement;
 import io.interlock.core.api.Observation;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.state.Effects;
+import io.interlock.protocol.codec.ExtensibleCodes;
 import io.interlock.replica.CommitListener;
 import io.interlock.replica.commit.ReplicaContext;
 import io.micrometer.core.instrument.Counter;
@@ -30,7 +31,7 @@ public final class SupervisionMetrics implements CommitListener {
     public SupervisionMetrics(ReplicaContext context) {
         this.context = context;
         MeterRegistry registry = context.environment().meterRegistry();
-        for (AlarmCode code : AlarmCode.values()) {
+        for (AlarmCode code : ExtensibleCodes.listSentCodes(AlarmCode.class)) {
             Gauge.builder("interlock.alarms.active", () -> Collections.frequency(activeCodeByAlarm.values(), code))
                     .description("Stations with an active alarm")
                     .tag("code", code.name())

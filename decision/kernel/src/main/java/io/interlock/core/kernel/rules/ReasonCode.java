@@ -47,7 +47,10 @@ public enum ReasonCode {
     PERMIT_PREEMPTED,
     /** The model does not say whether the device is an earthing switch. */
     @SinceLevel(2)
-    KIND_UNCONFIRMED;
+    KIND_UNCONFIRMED,
+    /** Never sent: the client's substitute for a code that is newer than itself. */
+    @SinceLevel(3)
+    UNRECOGNIZED;
 
     /** The codes that have a configurable mode. */
     public static final List<ReasonCode> RULES =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.protocol.codec.ExtensibleCodes;
 import io.interlock.protocol.codec.Json;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -92,7 +93,8 @@ final class SchemaGenerator {
         }
         ObjectNode schema = components.objectNode();
         if (type.isEnum()) {
-            return schema.put("type", "string").set("enum", Json.getMapper().valueToTree(type.getEnumConstants()));
+            return schema.put("type", "string")
+                    .set("enum", Json.getMapper().valueToTree(ExtensibleCodes.listSentCodes(type)));
         }
         JsonSubTypes subtypes = requireNonNull(type.getAnnotation(JsonSubTypes.class), () -> "no schema for " + type);
         for (JsonSubTypes.Type subtype : subtypes.value()) {

@@ -4,6 +4,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.rules.Reason;
+import io.interlock.protocol.codec.ExtensibleCodes;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -33,7 +34,7 @@ final class HttpMetrics {
                         .tag("outcome", outcome.name())
                         .register(registry))
                 .toList();
-        refusalsByReason = Stream.of(ReasonCode.values())
+        refusalsByReason = ExtensibleCodes.listSentCodes(ReasonCode.class).stream()
                 .map(code -> Counter.builder("interlock.refusals")
                         .description("Reasons of the refusals that this replica returned")
                         .tag("reason", code.name())
