@@ -87,3 +87,13 @@ the sensor threshold divides by 1,000, which can only make a sensor read live so
 
 With class rows for `source_breaker` and `fictitious_disconnector`, a running cluster of the French grid permitted the synchronized
 close of 300 of 300 opened generator breakers, and the opening of all 138 closed shunt breakers without an override.
+
+## Powers and positions at the time of the export
+
+A load with negative active power was a plain load, so closing onto it needed no synchronizer. It is now a source, and an overlay
+question. We considered a source beside the load: a source always counts as live, so the load would change no verdict. The export
+shows only one moment, so the overlay can also mark a load that drew power then.
+
+`Switch.open` of SSH replaced `normalOpen`, so a feeder that was open for work became a normal open point, which plans close without a
+release. Both are now kept: the exported position still decides what may be an earth or be removed. Seven of the eight conformity
+models have switches in which the two differ.

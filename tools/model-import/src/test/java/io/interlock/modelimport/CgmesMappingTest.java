@@ -135,7 +135,7 @@ class CgmesMappingTest extends ImportTestBase {
     }
 
     @Test
-    void prefersSshPositionAndReportsMissingPosition() {
+    void keepsNormalPositionAndReportsMissingPosition() {
         document.addEquipment("BusbarSection", "busbar", "a3");
         document.addEquipment("Disconnector", "Q9", "a2", "a3");
         secondDocument.updateObject("Switch", "Q0", formatValue("Switch.open", true));
@@ -143,7 +143,7 @@ class CgmesMappingTest extends ImportTestBase {
         assertThat(result.model().getDefinition().switches())
                 .extracting(Switch::id, Switch::kind, Switch::normalPosition)
                 .containsExactly(
-                        tuple("Q0", SwitchKind.BREAKER, Position.OPEN),
+                        tuple("Q0", SwitchKind.BREAKER, Position.CLOSED),
                         tuple("Q9", SwitchKind.DISCONNECTOR, Position.CLOSED));
         assertThat(getWarnedIds(result, ImportWarning.POSITION_MISSING)).containsExactly("Q9");
     }
@@ -176,7 +176,7 @@ class CgmesMappingTest extends ImportTestBase {
     }
 
     @Test
-    void opensASwitchButConnectsALineWhenTerminalsAreAssumedConnected() {
+    void reportsAnOpenSwitchButConnectsALineWhenTerminalsAreAssumedConnected() {
         document.addEquipment("ACLineSegment", "L", "a2", "b1")
                 .updateObject("Terminal", "L.t1", formatValue("ACDCTerminal.connected", false))
                 .updateObject("Terminal", "Q0.t2", formatValue("ACDCTerminal.connected", false));
@@ -186,7 +186,8 @@ class CgmesMappingTest extends ImportTestBase {
                 line -> {});
         assertThat(result.model().getDefinition().switches())
                 .extracting(Switch::id, Switch::normalPosition)
-                .containsExactly(tuple("Q0", Position.OPEN));
+                .containsExactly(tuple("Q0", Position.CLOSED));
+        assertThat(getWarnedIds(result, ImportWarning.POSITION_NOT_NORMAL)).containsExactly("Q0");
         assertThat(getSection(result, "a2")).isEqualTo(getSection(result, "b1"));
     }
 

@@ -8,10 +8,13 @@ import com.powsybl.iidm.network.Bus;
 import com.powsybl.iidm.network.Injection;
 import com.powsybl.iidm.network.Network;
 import com.powsybl.iidm.network.impl.NetworkFactoryImpl;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.Position;
-import io.interlock.core.modelreview.ModelReview;
 import io.interlock.core.topology.Coloring;
+import io.interlock.core.topology.TopologyState;
 import io.interlock.modelimport.assembly.EquipmentRole;
+import io.interlock.modelimport.assembly.ImportWarning;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -44,13 +47,23 @@ class ConformityModelsTest extends ImportTestBase {
         Network reference = convertWithPowsybl();
 
         assertThat(result.model().getSwitchCount()).isEqualTo(expectedSwitchCount);
+        Set<String> displacedIds = Set.copyOf(getWarnedIds(result, ImportWarning.POSITION_NOT_NORMAL));
+        TopologyState exportedState = new TopologyState(result.model());
+        for (int device = 0; device < result.model().getSwitchCount(); device++) {
+            Switch item = result.model().getSwitch(device);
+            boolean isOpen = (item.normalPosition() == Position.OPEN) != displacedIds.contains(item.id());
+            exportedState.setReading(device, isOpen ? Reading.OPEN : Reading.CLOSED);
+        }
         assertThat(reference.getSwitches())
                 .filteredOn(device -> !device.isFictitious())
-                .allSatisfy(
-                        device -> assertThat(getSwitch(result, device.getId()).normalPosition())
-                                .isEqualTo(device.isOpen() ? Position.OPEN : Position.CLOSED));
+                .allSatisfy(device -> {
+                    int index = result.model().getPoints().requireIndex(device.getId());
+                    assertThat(exportedState.getReading(index) == Reading.OPEN).isEqualTo(device.isOpen());
+                    assertThat(result.model().getSwitch(index).normalPosition() == Position.OPEN)
+                            .isEqualTo(Boolean.parseBoolean(device.getProperty("CGMES.normalOpen")));
+                });
 
-        Coloring coloring = ModelReview.colorNormalState(result.model());
+        Coloring coloring = Coloring.colorGrid(exportedState);
         Map<Integer, Set<String>> islands = new TreeMap<>();
         Map<Integer, Set<String>> referenceIslands = new TreeMap<>();
         Set<Integer> energizedReferenceIslands = new HashSet<>();

@@ -27,7 +27,9 @@ public enum ImportWarning {
     DIRECT_EARTH(
             "Earths without a switch of their own became earthing switches, and are unknown until their station reports them."),
     BOTH_ENDS_ON_ONE_NODE("Equipment with both ends on one node got an auxiliary node that is joined to the first."),
-    POSITION_MISSING("Switches without a position in the source are normally closed.");
+    POSITION_MISSING("Switches without a position in the source are normally closed."),
+    POSITION_NOT_NORMAL("These switches were not in their normal position (Switch.normalOpen), which the model keeps."),
+    INFEED_LOAD("Loads with negative active power are sources, unless an overlay sets infeed to no.");
 
     private final String message;
 

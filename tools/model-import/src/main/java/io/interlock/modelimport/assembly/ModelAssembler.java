@@ -43,6 +43,7 @@ public final class ModelAssembler {
         VoltageUnits.convertToKilovolts(network, isInVolts);
         OverlayApplier overlay = new OverlayApplier(network);
         overlay.setSwitchKinds();
+        overlay.convertInfeedLoads();
         NodeMerger.mergeNodes(network);
         EarthResolver.resolveEarths(network);
         addSourcesAtLineEnds(network);
@@ -160,7 +161,8 @@ public final class ModelAssembler {
                 : ensureTwoEnds(item, nodes).get(1);
         String station =
                 Objects.requireNonNullElse(item.station(), nodes.getFirst().station());
-        Position position = item.open() ? Position.OPEN : Position.CLOSED;
+        boolean isNormallyOpen = item.open() != network.hasWarning(ImportWarning.POSITION_NOT_NORMAL, item);
+        Position position = isNormallyOpen ? Position.OPEN : Position.CLOSED;
         model.addSwitch(new Switch(
                 item.id(),
                 item.name(),

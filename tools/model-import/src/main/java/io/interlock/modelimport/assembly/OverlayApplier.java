@@ -32,6 +32,14 @@ final class OverlayApplier {
         });
     }
 
+    /** A load that can feed in keeps its section live and needs a synchronized close, as any other source. */
+    void convertInfeedLoads() {
+        network.replaceEquipment(item -> item.role() == EquipmentRole.LOAD
+                        && network.isEnabled(Setting.INFEED, item, network.hasWarning(ImportWarning.INFEED_LOAD, item))
+                ? item.withRole(EquipmentRole.SOURCE)
+                : item);
+    }
+
     void addDevices() {
         addDevices(Setting.ADD_EARTHING_SWITCH, EquipmentRole.EARTHING_SWITCH, "earth");
         addDevices(Setting.ADD_SENSOR, EquipmentRole.VOLTAGE_SENSOR, "voltage");

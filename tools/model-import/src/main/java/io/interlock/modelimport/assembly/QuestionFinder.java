@@ -39,6 +39,10 @@ public final class QuestionFinder {
                     "Cannot be closed until confirmed: " + role + " or EARTHING_SWITCH?");
         }
         finder.askAboutClass(
+                Setting.INFEED,
+                ImportWarning.INFEED_LOAD.getClassName(),
+                "Can feed in (yes or no)? It is a source until answered.");
+        finder.askAboutClass(
                 Setting.SYNCHRO_CHECK,
                 SOURCE_BREAKER_CLASS,
                 "Has a synchronizer (yes or no)? Reconnecting a source needs one.");

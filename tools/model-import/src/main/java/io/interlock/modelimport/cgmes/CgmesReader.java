@@ -32,6 +32,11 @@ public final class CgmesReader {
     /** Switch classes without a drive, which stations do not normally report. */
     private static final Set<String> LINK_CLASSES = Set.of("Fuse", "Jumper", "Cut");
 
+    /** Active powers in the load sign convention: a negative value flows from the equipment into the network. */
+    private static final List<CimProperty> LOAD_POWERS =
+            List.of(CimProperty.CONSUMER_POWER, CimProperty.CONSUMER_FIXED_POWER, CimProperty.MACHINE_POWER);
+
+    private final Set<String> infeedTerminalIds = new HashSet<>();
     private final CimDataset dataset;
     private final SourceNetwork target;
     private final ContainerResolver containers;
@@ -62,6 +67,12 @@ public final class CgmesReader {
 
     private void addObjects() {
         indexTerminals();
+        for (CimObject flow : dataset.getObjects()) {
+            String terminalId = flow.findValue(CimProperty.FLOW_TERMINAL);
+            if (terminalId != null && flow.getNumber(CimProperty.FLOW_POWER, 0) < 0) {
+                infeedTerminalIds.add(terminalId);
+            }
+        }
         for (CimObject object : dataset.getObjects()) {
             if (isConductingEquipment(object)) {
                 addEquipment(object);
@@ -229,6 +240,12 @@ public final class CgmesReader {
         } else if (open && !role.isSwitch() && role != EquipmentRole.EARTH && role != EquipmentRole.PART_OF_LINE) {
             target.addWarning(ImportWarning.TERMINAL_KEPT_CONNECTED, object.getId());
         }
+        if (role == EquipmentRole.LOAD && isInfeed(object)) {
+            target.addWarning(ImportWarning.INFEED_LOAD, object.getId());
+        }
+        if (role.isSwitch() && object.getBoolean(CimProperty.SWITCH_NORMAL_OPEN, open) != open) {
+            target.addWarning(ImportWarning.POSITION_NOT_NORMAL, object.getId());
+        }
         if (role.isSwitch()
                 && !open
                 && !object.hasValue(CimProperty.SWITCH_OPEN)
@@ -240,7 +257,12 @@ public final class CgmesReader {
                 object.getId(), object.findValue(CimProperty.NAME), object.getClassName(), role, nodes, station, open));
     }
 
-    /** CGMES says "open" with Switch.open, with Switch.normalOpen if SSH omits the switch, or with a terminal. */
+    private boolean isInfeed(CimObject load) {
+        return LOAD_POWERS.stream().anyMatch(property -> load.getNumber(property, 0) < 0)
+                || getTerminals(load).stream().anyMatch(terminal -> infeedTerminalIds.contains(terminal.getId()));
+    }
+
+    /** The state at the time of the export. CGMES says "open" with Switch.open, with Switch.normalOpen if SSH omits the switch, or with a terminal. */
     private boolean isOpen(CimObject object) {
         return object.getBoolean(CimProperty.SWITCH_OPEN, object.getBoolean(CimProperty.SWITCH_NORMAL_OPEN, false))
                 || getTerminals(object).stream()

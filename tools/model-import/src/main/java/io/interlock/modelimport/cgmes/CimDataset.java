@@ -27,7 +27,6 @@ final class CimDataset {
             "PositionPoint",
             "Location",
             "SvVoltage",
-            "SvPowerFlow",
             "SvStatus",
             "SvSwitch",
             "CurrentLimit",

@@ -5,6 +5,7 @@ import com.powsybl.iidm.network.BoundaryLine;
 import com.powsybl.iidm.network.Connectable;
 import com.powsybl.iidm.network.Identifiable;
 import com.powsybl.iidm.network.IdentifiableType;
+import com.powsybl.iidm.network.Load;
 import com.powsybl.iidm.network.Network;
 import com.powsybl.iidm.network.Substation;
 import com.powsybl.iidm.network.Switch;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads an IIDM document with PowSyBl and gives each of its identifiable objects a role. */
 public final class IidmReader {
+    private static final String ORIGINAL_CLASS_PROPERTY = "CGMES.originalClass";
+
     private final SourceNetwork target;
 
     private IidmReader(SourceNetwork target) {
@@ -105,7 +108,7 @@ public final class IidmReader {
                 addEquipment(object, EquipmentRole.TRANSFORMER);
             case GENERATOR, BATTERY, HVDC_CONVERTER_STATION, LINE_COMMUTATED_CONVERTER, VOLTAGE_SOURCE_CONVERTER ->
                 addEquipment(object, EquipmentRole.SOURCE);
-            case LOAD -> addEquipment(object, EquipmentRole.LOAD);
+            case LOAD -> addLoad((Load) object);
             case SHUNT_COMPENSATOR, STATIC_VAR_COMPENSATOR -> addEquipment(object, EquipmentRole.SHUNT);
             case BOUNDARY_LINE -> addBoundaryLine((BoundaryLine) object);
             case GROUND -> addEquipment(object, EquipmentRole.EARTH);
@@ -114,6 +117,16 @@ public final class IidmReader {
                 target.addError(
                         Equipment.formatLabel(object.getType().name(), object.getId(), findName(object)),
                         "this type is not supported");
+        }
+    }
+
+    /** PowSyBl converts the CIM class EnergySource to a load. A missing power is NaN, which is not negative. */
+    private void addLoad(Load load) {
+        EquipmentClass originalClass = EquipmentClass.findClass(load.getProperty(ORIGINAL_CLASS_PROPERTY, ""));
+        boolean isSource = originalClass != null && originalClass.role() == EquipmentRole.SOURCE;
+        addEquipment(load, isSource ? EquipmentRole.SOURCE : EquipmentRole.LOAD);
+        if (!isSource && (load.getP0() < 0 || load.getTerminal().getP() < 0)) {
+            target.addWarning(ImportWarning.INFEED_LOAD, load.getId());
         }
     }
 
@@ -132,7 +145,7 @@ public final class IidmReader {
         };
         String sourceType = device.getKind().name();
         // Depending on its version, PowSyBl keeps the CIM class of a converted switch in either property.
-        String className = device.getProperty("CGMES.originalClass", device.getProperty("CGMES.switchType", ""));
+        String className = device.getProperty(ORIGINAL_CLASS_PROPERTY, device.getProperty("CGMES.switchType", ""));
         EquipmentClass originalClass = EquipmentClass.findClass(className);
         if (originalClass != null && originalClass.role().isSwitch()) {
             role = originalClass.role();

@@ -14,6 +14,8 @@ public enum Setting {
     EXTERNAL_NETWORK,
     /** Whether a load or shunt supplies customers. */
     CUSTOMER,
+    /** Whether a load can feed in, which makes it a source. */
+    INFEED,
     PHASE_TO_EARTH,
     ADD_EARTHING_SWITCH,
     ADD_SENSOR;
