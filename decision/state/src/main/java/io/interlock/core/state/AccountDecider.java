@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 /** Decides requests on a user's own tokens, and validates changes of accounts. */
 final class AccountDecider {
     private static final int MAX_USER_COUNT = 10_000;
+    private static final int MAX_AREA_STATION_COUNT = 500_000;
     private static final int MAX_TOKENS_PER_USER = 20;
     private static final int MIN_ADMINISTRATOR_COUNT = 2;
     private static final Pattern HASH_PATTERN = Pattern.compile("[0-9a-f]{64}");
@@ -70,6 +71,7 @@ final class AccountDecider {
             }
         }
         DecisionContext.requireCapacity("users", users.getUsers().size(), MAX_USER_COUNT);
+        requireAreaCapacity(user);
     }
 
     void validateUpdate(AdminAction.UpdateUser update) {
@@ -80,6 +82,7 @@ final class AccountDecider {
                     "User '" + user.name() + "' differs from previous; read the account again");
         }
         validateUser(user, context.state().getModel());
+        requireAreaCapacity(user);
         requireAdministrators(users.withUser(user));
     }
 
@@ -100,6 +103,19 @@ final class AccountDecider {
                     "stations of user '" + user.name() + "' must be empty if allStations is true");
         }
         user.stations().forEach(model.getStations()::requireIndex);
+    }
+
+    private void requireAreaCapacity(User user) {
+        long otherCount = users.getUsers().stream()
+                .filter(other -> !other.name().equals(user.name()))
+                .mapToLong(other -> other.stations().size())
+                .sum();
+        if (!user.stations().isEmpty()) {
+            DecisionContext.requireCapacity(
+                    "stations in the areas of all users",
+                    otherCount + user.stations().size() - 1,
+                    MAX_AREA_STATION_COUNT);
+        }
     }
 
     private void requireUser(String name) {

@@ -14,13 +14,14 @@ import io.interlock.core.format.FormatConverter;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.table.Quota;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides two-administrator changes. A change is validated when it is proposed, and again when it is approved. */
 final class AdminDecider {
     static final int MAX_PROPOSED_MODEL_COUNT = 1;
-    private static final int MAX_PROPOSAL_COUNT = 1_000;
+    static final Quota.Limits LIMITS = new Quota.Limits("changes awaiting approval", 1_000, 4);
     private static final long MAX_OUTAGE_SECONDS = 24 * 3_600;
 
     private final DecisionContext context;
@@ -84,7 +85,7 @@ final class AdminDecider {
 
     private AdminChange createChange(AdminAction action, @Nullable EncodedModel model, String justification) {
         DecisionContext.validateText("justification", justification, DecisionContext.MAX_TEXT_LENGTH);
-        DecisionContext.requireCapacity("changes awaiting approval", state.proposals.size(), MAX_PROPOSAL_COUNT);
+        state.proposals.requireCapacity(user.name());
         validateAction(action, model);
         return new AdminChange(
                 context.createId(IdType.CHANGE),

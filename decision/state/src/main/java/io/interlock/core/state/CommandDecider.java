@@ -43,9 +43,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides commands and dispatches. */
 final class CommandDecider {
-    /** Openings may repeat on a device whose earlier commands are unresolved; this bounds them. */
-    private static final int MAX_COMMANDS_IN_FIELD_PER_DEVICE = 1_000;
-
     private final DecisionContext context;
     private final InterlockState state;
     private final GridModel model;
@@ -93,10 +90,7 @@ final class CommandDecider {
         Command command = resolveCommand(request.device(), request.action(), request.synchronize());
         String station = model.getSwitch(command.device()).station();
         DecisionContext.requireAuthority(user, List.of(station));
-        DecisionContext.requireCapacity(
-                "unresolved commands on one device",
-                state.getTopology().getOutstanding(command.device()).size(),
-                MAX_COMMANDS_IN_FIELD_PER_DEVICE);
+        context.getTables().permits().requireCapacity(user.name(), command);
         RuleOverride override = findUsableOverride(request.overrideId(), command);
         List<Reason> overriddenReasons = override == null ? List.of() : override.reasons();
         Verdict verdict = checker.checkCommand(command, overriddenReasons);

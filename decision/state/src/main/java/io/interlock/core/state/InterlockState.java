@@ -36,6 +36,8 @@ import io.interlock.core.state.supervision.OpenSwitches;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.ProxyTable;
+import io.interlock.core.state.table.Quota;
+import io.interlock.core.state.table.QuotaTable;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.TagTable;
 import io.interlock.core.state.table.TimedTable;
@@ -56,9 +58,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InterlockState {
     final ModelCache models;
-    TimedTable<RuleOverride> overrides = new TimedTable<>(RuleOverride::id, RuleOverride::expiresAtLogTimeMs);
-    TimedTable<Proposal> proposals = new TimedTable<>(
-            proposal -> proposal.change().id(), proposal -> proposal.change().expiresAtLogTimeMs());
+    QuotaTable<RuleOverride> overrides = new QuotaTable<>(
+            new TimedTable<>(RuleOverride::id, RuleOverride::expiresAtLogTimeMs),
+            new Quota(OverrideDecider.LIMITS),
+            RuleOverride::requestedBy);
+    QuotaTable<Proposal> proposals = new QuotaTable<>(
+            new TimedTable<>(
+                    proposal -> proposal.change().id(),
+                    proposal -> proposal.change().expiresAtLogTimeMs()),
+            new Quota(AdminDecider.LIMITS),
+            proposal -> proposal.change().proposedBy());
     OrderTable orders = new OrderTable(List.of());
     ProxyTable proxyTable = new ProxyTable(List.of(), List.of());
     UserDirectory users = UserDirectory.EMPTY;

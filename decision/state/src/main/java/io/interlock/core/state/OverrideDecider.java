@@ -8,11 +8,12 @@ import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.User;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.rules.Reason;
+import io.interlock.core.state.table.Quota;
 import java.util.List;
 
 /** Decides the request and the approval of an override. */
 final class OverrideDecider {
-    private static final int MAX_OVERRIDE_COUNT = 20_000;
+    static final Quota.Limits LIMITS = new Quota.Limits("open overrides", 5_000, 8);
 
     private final DecisionContext context;
 
@@ -38,8 +39,7 @@ final class OverrideDecider {
                         + (reason.mode() == RuleMode.OVERRIDABLE ? " depends on an unknown reading" : " is locked"));
             }
         }
-        DecisionContext.requireCapacity(
-                "open overrides", context.state().overrides.size(), MAX_OVERRIDE_COUNT);
+        context.state().overrides.requireCapacity(user.name());
         return new RuleOverride(
                 context.createId(IdType.OVERRIDE),
                 RuleOverride.State.REQUESTED,

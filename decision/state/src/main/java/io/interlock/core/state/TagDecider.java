@@ -11,7 +11,9 @@ import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.rules.Reason;
+import io.interlock.core.state.table.EquipmentIndex;
 import io.interlock.core.state.table.TagTable;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * recalled. An ISSUED permit is no obstacle to a tag or hold: its dispatch checks the tags again.
  */
 final class TagDecider {
-    private static final int MAX_TAG_COUNT = 20_000;
+    private static final int MAX_TAGS_PER_TARGET = 100;
+
+    /** No other limit applies to a user's first applied earths, so only that user's own earths can prevent a record. */
+    private static final int RESERVED_EARTH_COUNT = 1_000;
+
     private static final int MAX_OWNER_COUNT = 100;
     private static final String HOLD_VIOLATION = "energize the section, or remove its isolation or an earth";
 
@@ -67,7 +73,7 @@ final class TagDecider {
                         .distinct()
                         .toList();
         DecisionContext.requireAuthority(user, stations);
-        DecisionContext.requireCapacity("tags", context.getTables().tags().size(), MAX_TAG_COUNT);
+        requireCapacity(user, request, target);
         List<String> obstacles = findObstacles(request.kind(), target);
         if (!obstacles.isEmpty() && !request.alreadyApplied()) {
             String advice = request.kind() == TagKind.PORTABLE_EARTH
@@ -83,6 +89,7 @@ final class TagDecider {
         Tag tag = requireTag(request.tagId());
         DecisionContext.requireAuthority(user, tag.stations());
         DecisionContext.requireCapacity("owners of a tag", tag.owners().size(), MAX_OWNER_COUNT);
+        context.getTables().tags().requireCapacity(user.name());
         return tag.withOwner(user.name());
     }
 
@@ -103,17 +110,34 @@ final class TagDecider {
         return tag;
     }
 
+    private void requireCapacity(User user, Request.AddTag request, int target) {
+        TagTable tags = context.getTables().tags();
+        if (request.alreadyApplied() && tags.getPortableEarthCount(user.name()) < RESERVED_EARTH_COUNT) {
+            return;
+        }
+        tags.requireCapacity(user.name());
+        List<Tag> targetTags = tags.getTargetTags(request.kind(), target);
+        if (targetTags.stream().anyMatch(tag -> tag.owners().contains(user.name()))) {
+            DecisionContext.requireCapacity(
+                    request.kind() + " tags on one switch or section", targetTags.size(), MAX_TAGS_PER_TARGET);
+        }
+    }
+
     /** A hold on any winding protects the whole transformer, because the rules of a hold follow paths through it. */
     private @Nullable String findNode(Request.AddTag request) {
         String transformer = request.transformer();
         if (transformer == null) {
             return request.node();
         }
-        List<String> windings = model.getDefinition().transformers().stream()
-                .filter(branch -> branch.id().equals(transformer))
-                .findFirst()
-                .orElseThrow(() -> RejectedException.createNotFound("transformer", transformer))
-                .nodes();
+        ModelDefinition.Branch branch = context.getTables()
+                .grid()
+                .getCompiledModel()
+                .getEquipment()
+                .findBranch(EquipmentIndex.Type.TRANSFORMER, transformer);
+        if (branch == null) {
+            throw RejectedException.createNotFound("transformer", transformer);
+        }
+        List<String> windings = branch.nodes();
         String node = request.node() == null && request.kind() != TagKind.PORTABLE_EARTH
                 ? windings.getFirst()
                 : request.node();

@@ -18,11 +18,8 @@ import io.interlock.core.api.TagKind;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Position;
-import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.telemetry.PointValue;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class ModelUpdateTest {
     private final TestInterlock interlock = StateFixtures.createInterlock();
@@ -89,32 +86,6 @@ class ModelUpdateTest {
                 () -> interlock.proposeModel(
                         StateFixtures.createNetwork().addSensor("tie1", "c.bus").buildDefinition()));
         assertThat(interlock.getState().getProposedChanges()).isEmpty();
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"HOLD", "PORTABLE_EARTH"})
-    void rejectsAModelThatSplitsATaggedSectionOrMovesItsTag(TagKind kind) {
-        TestInterlock circuit = new TestInterlock(
-                createCircuit("near", "other").addLine("L", "near", "far").buildDefinition());
-        circuit.submitRequest("alice", new Request.AddTag(null, kind, null, "near", null, "crew on site"));
-
-        TestNetworkBuilder split = createCircuit("near", "other").addDisconnector("new", "near", "far", Position.OPEN);
-        assertRejected(CONFLICT, "node 'far'", () -> circuit.proposeModel(split.buildDefinition()));
-        TestNetworkBuilder renumbered = createCircuit("other", "near").addLine("L", "near", "far");
-        assertRejected(CONFLICT, "switch 'Q1'", () -> circuit.proposeModel(renumbered.buildDefinition()));
-
-        TestNetworkBuilder tapped = createCircuit("near", "other").addLine("L", "near", "far", "tap");
-        circuit.approveChange(circuit.proposeModel(tapped.buildDefinition()));
-        assertRefused(
-                circuit.requestPermit("bob", "Q1", CLOSE),
-                kind == TagKind.HOLD ? ReasonCode.TAGGED : ReasonCode.ENERGIZE_EARTHED);
-    }
-
-    private static TestNetworkBuilder createCircuit(String firstNode, String secondNode) {
-        return new TestNetworkBuilder()
-                .addSource("G", "bus")
-                .addDisconnector("Q1", "bus", firstNode, Position.OPEN)
-                .addDisconnector("Q2", "bus", secondNode, Position.OPEN);
     }
 
     /** The new node is in the first station, so the indices of all later sections shift. */

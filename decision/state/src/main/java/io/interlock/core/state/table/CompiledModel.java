@@ -7,8 +7,6 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +20,7 @@ public final class CompiledModel {
     private final GridModel grid;
     private final Fingerprints points;
     private final Fingerprints sections;
-    private final Map<String, ModelDefinition.Branch> lines = new HashMap<>();
+    private final EquipmentIndex equipment;
 
     private volatile @Nullable ModelMigration migration;
 
@@ -36,7 +34,7 @@ public final class CompiledModel {
                         .intStream()
                         .mapToLong(node -> hashNode(grid, node))
                         .sum());
-        grid.getDefinition().lines().forEach(line -> lines.put(line.id(), line));
+        equipment = new EquipmentIndex(grid);
     }
 
     public EncodedModel getEncoded() {
@@ -47,9 +45,13 @@ public final class CompiledModel {
         return grid;
     }
 
+    public EquipmentIndex getEquipment() {
+        return equipment;
+    }
+
     /** Returns the first node of the line {@code lineId}, or {@link IdIndex#ABSENT}. */
     public int findLineNode(String lineId) {
-        ModelDefinition.Branch line = lines.get(lineId);
+        ModelDefinition.Branch line = equipment.findBranch(EquipmentIndex.Type.LINE, lineId);
         return line == null
                 ? IdIndex.ABSENT
                 : grid.getNodes().findIndex(line.nodes().getFirst());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.RejectedException;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
@@ -23,21 +24,32 @@ import org.jspecify.annotations.Nullable;
 
 /** The outstanding permits and their life cycle. A permit that ends is emitted as an event and removed. */
 public final class PermitTable {
+    private static final Quota.Limits LIMITS = new Quota.Limits("outstanding permits", 20_000, 32);
+    private static final int PERMIT_BYTES = 1_000;
+
+    /** Openings may repeat on a device whose earlier commands are unresolved; this bounds them. */
+    private static final int MAX_PERMITS_PER_DEVICE = 1_000;
+
     private final VersionedTopology grid;
     private final GridModel model;
     private final TimedTable<TrackedPermit> permits;
+    private final Quota quota;
     /** For each station, the device of each dispatched command. A stored list is never modified. */
     private final Int2ObjectOpenHashMap<IntList> devicesInField;
 
     PermitTable(VersionedTopology grid) {
-        this(grid, createTimedTable(grid.getModel()), new Int2ObjectOpenHashMap<>());
+        this(grid, createTimedTable(grid.getModel()), new Quota(LIMITS), new Int2ObjectOpenHashMap<>());
     }
 
     private PermitTable(
-            VersionedTopology grid, TimedTable<TrackedPermit> permits, Int2ObjectOpenHashMap<IntList> devicesInField) {
+            VersionedTopology grid,
+            TimedTable<TrackedPermit> permits,
+            Quota quota,
+            Int2ObjectOpenHashMap<IntList> devicesInField) {
         this.grid = grid;
         this.model = grid.getModel();
         this.permits = permits;
+        this.quota = quota;
         this.devicesInField = devicesInField;
     }
 
@@ -59,7 +71,7 @@ public final class PermitTable {
     }
 
     PermitTable copy(VersionedTopology gridCopy) {
-        return new PermitTable(gridCopy, permits.copy(), devicesInField.clone());
+        return new PermitTable(gridCopy, permits.copy(), quota.copy(), devicesInField.clone());
     }
 
     /** Returns this table for another model, and voids each ISSUED permit with an affected section that differs. */
@@ -84,6 +96,24 @@ public final class PermitTable {
 
     public int size() {
         return permits.size();
+    }
+
+    /**
+     * Throws {@link RejectedException} unless {@code user} may hold a permit for {@code command}. No limit stops the first
+     * opening of a device, and other users' permits never stop a user's first one on it.
+     */
+    public void requireCapacity(String user, Command command) {
+        List<OutstandingCommand> outstanding = grid.getTopology().getOutstanding(command.device());
+        if (outstanding.size() >= MAX_PERMITS_PER_DEVICE
+                && outstanding.stream().anyMatch(other -> other.holder().equals(user))) {
+            throw RejectedException.createConflict(
+                    "The limit of " + MAX_PERMITS_PER_DEVICE + " unresolved commands on one device is reached");
+        }
+        boolean isOpening = command.action() == Action.OPEN
+                && model.getSwitchKind(command.device()).isLoadBreaking();
+        if (!isOpening || !outstanding.isEmpty()) {
+            quota.requireCapacity(user);
+        }
     }
 
     public @Nullable TrackedPermit findPermit(String permitId) {
@@ -247,12 +277,21 @@ public final class PermitTable {
             }
             devicesInField.put(station, devices);
         }
+        if (previous != null) {
+            quota.removeElement(permit.holder(), estimateBytes(previous));
+        }
         if (permit.state().isOutstanding()) {
+            quota.addElement(permit.holder(), estimateBytes(tracked));
             permits.putValue(tracked);
             grid.getTopology().putOutstanding(tracked.toOutstanding(command));
         } else {
             permits.removeValue(permit.id());
             grid.getTopology().removeOutstanding(command.device(), permit.id());
         }
+    }
+
+    private static long estimateBytes(TrackedPermit tracked) {
+        return PERMIT_BYTES
+                + (long) Integer.BYTES * tracked.record().affectedSections().runs().length;
     }
 }

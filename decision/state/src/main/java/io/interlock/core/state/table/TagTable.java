@@ -10,6 +10,7 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.AlarmChange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The safety tags and portable earths, indexed by device and by section. */
 public final class TagTable {
+    /** A tag counts for each of its owners. */
+    private static final Quota.Limits LIMITS = new Quota.Limits("tags", 20_000, 16);
+
     private final VersionedTopology grid;
     private final Map<String, Tag> tags = new LinkedHashMap<>();
     private final Int2ObjectOpenHashMap<List<Tag>> tagsByDevice = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<List<Tag>> holdsBySection = new Int2ObjectOpenHashMap<>();
+
+    private final Int2ObjectOpenHashMap<List<Tag>> earthsBySection = new Int2ObjectOpenHashMap<>();
+    private final Map<String, Integer> earthCountsByOwner = new HashMap<>();
+    private Quota quota = new Quota(LIMITS);
 
     TagTable(VersionedTopology grid) {
         this.grid = grid;
@@ -32,6 +40,9 @@ public final class TagTable {
         copy.tags.putAll(tags);
         copy.tagsByDevice.putAll(tagsByDevice);
         copy.holdsBySection.putAll(holdsBySection);
+        copy.earthsBySection.putAll(earthsBySection);
+        copy.earthCountsByOwner.putAll(earthCountsByOwner);
+        copy.quota = quota.copy();
         return copy;
     }
 
@@ -46,8 +57,21 @@ public final class TagTable {
                 : model.getGrid().getNodes().findIndex(requireNonNull(tag.node()));
     }
 
-    public int size() {
-        return tags.size();
+    public void requireCapacity(String user) {
+        quota.requireCapacity(user);
+    }
+
+    public int getPortableEarthCount(String owner) {
+        return earthCountsByOwner.getOrDefault(owner, 0);
+    }
+
+    /** Returns the tags of {@code kind} on the switch {@code target}, or on the section of the node {@code target}. */
+    public List<Tag> getTargetTags(TagKind kind, int target) {
+        return switch (kind) {
+            case DO_NOT_OPERATE -> getDeviceTags(target);
+            case HOLD -> getHolds(grid.getModel().getNodeSection(target));
+            case PORTABLE_EARTH -> earthsBySection.getOrDefault(grid.getModel().getNodeSection(target), List.of());
+        };
     }
 
     public List<Tag> getTags() {
@@ -85,7 +109,7 @@ public final class TagTable {
 
     void storeTag(Tag tag) {
         int target = findTarget(tag, grid.getCompiledModel());
-        tags.compute(tag.id(), (id, previous) -> tag.owners().isEmpty() ? null : tag);
+        updateUsage(tag.owners().isEmpty() ? tags.remove(tag.id()) : tags.put(tag.id(), tag), tag);
         switch (tag.kind()) {
             case DO_NOT_OPERATE -> {
                 updateIndex(tagsByDevice, target, tag);
@@ -102,12 +126,29 @@ public final class TagTable {
                                         .toList());
             }
             case PORTABLE_EARTH -> {
+                updateIndex(earthsBySection, grid.getModel().getNodeSection(target), tag);
                 if (tag.owners().isEmpty()) {
                     grid.getTopology().removePortableEarth(target, tag.id());
                 } else {
                     grid.getTopology().addPortableEarth(target, tag.id());
                 }
             }
+        }
+    }
+
+    private void updateUsage(@Nullable Tag previous, Tag tag) {
+        int earthCount = tag.kind() == TagKind.PORTABLE_EARTH ? 1 : 0;
+        if (previous != null) {
+            long previousBytes = RecordSizes.estimateBytes(previous);
+            for (String owner : previous.owners()) {
+                quota.removeElement(owner, previousBytes);
+                earthCountsByOwner.merge(owner, -earthCount, Integer::sum);
+            }
+        }
+        long bytes = RecordSizes.estimateBytes(tag);
+        for (String owner : tag.owners()) {
+            quota.addElement(owner, bytes);
+            earthCountsByOwner.merge(owner, earthCount, Integer::sum);
         }
     }
 

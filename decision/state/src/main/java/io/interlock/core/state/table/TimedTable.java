@@ -56,17 +56,23 @@ public final class TimedTable<T> {
         return List.copyOf(values.values());
     }
 
-    public void putValue(T value) {
+    /** Returns the replaced value, or null. */
+    public @Nullable T putValue(T value) {
         String id = idFunction.apply(value);
-        cancelTimer(id, values.put(id, value));
+        T previous = values.put(id, value);
+        cancelTimer(id, previous);
         long dueMs = dueTimeFunction.applyAsLong(value);
         if (dueMs != NEVER) {
             timers.add(new Timer(dueMs, id));
         }
+        return previous;
     }
 
-    public void removeValue(String id) {
-        cancelTimer(id, values.remove(id));
+    /** Returns the removed value, or null. */
+    public @Nullable T removeValue(String id) {
+        T previous = values.remove(id);
+        cancelTimer(id, previous);
+        return previous;
     }
 
     public boolean isTimerDue(long logTimeMs) {
