@@ -8,6 +8,7 @@ import io.interlock.transport.EventLoop;
 import io.interlock.transport.Network;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -19,6 +20,7 @@ import java.util.random.RandomGenerator;
  * @param encoderExecutor encodes the leader's entries and responses; it must run its tasks in order, one at a time
  * @param backgroundExecutor archives, encodes snapshots and compiles models
  * @param queryExecutor runs the users' heavy queries
+ * @param workerThreads verify decisions and search for hard proofs; each must run its tasks in order, one at a time
  * @param wallClock labels decisions; no rule reads it
  * @param random used at start only; it must not repeat its values after a restart
  * @param fatalErrorHandler ends the process
@@ -28,6 +30,7 @@ public record ReplicaEnvironment(
         Executor encoderExecutor,
         Executor backgroundExecutor,
         Executor queryExecutor,
+        List<Executor> workerThreads,
         Network network,
         ReplicatedLog log,
         Archive archive,

@@ -9,7 +9,6 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.UserDirectory;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.replica.CommitListener;
 import io.interlock.replica.ReplicaEnvironment;
@@ -103,8 +102,8 @@ public final class CommittedState {
         return publishedModel;
     }
 
-    /** Applies one payload that was committed with {@code appendTerm}. {@code verifier} sees each entry first. */
-    public void applyBatch(List<EncodedEntry> entries, long appendTerm, Consumer<LogEntry> verifier) {
+    /** Applies one payload that was committed with {@code appendTerm}. */
+    public void applyBatch(List<EncodedEntry> entries, long appendTerm) {
         for (EncodedEntry encoded : entries) {
             if (encoded.entry().content() instanceof EntryContent.Restore restore) {
                 restores.add(
@@ -113,7 +112,6 @@ public final class CommittedState {
             }
         }
         for (EncodedEntry encoded : entries) {
-            verifier.accept(encoded.entry());
             applyEntry(encoded, appendTerm);
         }
     }

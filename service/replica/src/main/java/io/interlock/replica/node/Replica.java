@@ -17,7 +17,6 @@ import io.interlock.replica.clock.ClockSynchronizer;
 import io.interlock.replica.clock.LogTimeBounds;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.EncodedEntry;
-import io.interlock.replica.commit.FollowerVerifier;
 import io.interlock.replica.commit.PreloadedState;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.field.GatewayEndpoint;
@@ -34,6 +33,7 @@ import io.interlock.replica.sequencer.Sequencer;
 import io.interlock.replica.supervision.ObservationRecorder;
 import io.interlock.replica.supervision.ScanScheduler;
 import io.interlock.replica.supervision.SupervisionMetrics;
+import io.interlock.replica.workers.StateWorkers;
 import io.interlock.replication.LogListener;
 import io.interlock.replication.ReplicationStatus;
 import io.interlock.transport.Cancellable;
@@ -63,7 +63,7 @@ public final class Replica implements LogListener {
     private final OperationRouter router;
     private final OperationExecutor executor;
     private final ArchiveCopier archiveCopier;
-    private final FollowerVerifier verifier;
+    private final StateWorkers workers;
     private final GatewayEndpoint gateways;
     private final GatewayFailover gatewayFailover;
     private final StatusTracker statusTracker;
@@ -88,10 +88,17 @@ public final class Replica implements LogListener {
         executor = new OperationExecutor(context);
         archiveCopier = new ArchiveCopier(
                 loop, environment.backgroundExecutor(), environment.archive(), this::sendMessage, this::listPeerIds);
-        verifier = new FollowerVerifier(loop, context.metrics());
         gateways = new GatewayEndpoint(context);
         gatewayFailover = new GatewayFailover(loop, environment.log(), gateways, this::sendMessage);
         statusTracker = new StatusTracker(environment, context.committed(), bounds, peerLevels, context.metrics());
+        workers = new StateWorkers(
+                environment.workerThreads(),
+                context.metrics(),
+                statusTracker::hasRecentState,
+                environment.fatalErrorHandler());
+        context.committed()
+                .addEntryListener(encoded ->
+                        workers.addEntry(encoded.entry(), context.committed().getState()));
         service = new LocalReplicaService(context, router, statusTracker);
         context.committed().addListener(gateways);
         context.committed().addListener(statusTracker);
@@ -153,18 +160,13 @@ public final class Replica implements LogListener {
         Sequencer leader = sequencer;
         if (leader != null && leader.getClock().term() == term) {
             leader.commitBatch(payload, entries -> {
-                context.committed().applyBatch(entries, term, entry -> {});
+                context.committed().applyBatch(entries, term);
                 statusTracker.publishStateSummary();
             });
             publishLeadership(leader);
         } else {
             endLeadership();
-            context.committed().applyBatch(EncodedEntry.decodeBatch(payload), term, entry -> {
-                // A replica that lags needs all its time to catch up; the offline audit covers what it skips.
-                if (statusTracker.hasRecentState()) {
-                    verifier.verifyEntry(context.committed().getState(), entry);
-                }
-            });
+            context.committed().applyBatch(EncodedEntry.decodeBatch(payload), term);
             statusTracker.publishStateSummary();
         }
     }
@@ -203,6 +205,7 @@ public final class Replica implements LogListener {
     @Override
     public CompletableFuture<Void> installSnapshot(long index, byte[] snapshot) {
         endLeadership();
+        workers.discardState();
         return context.committed().installSnapshot(snapshot, archiveCopier);
     }
 
@@ -245,6 +248,7 @@ public final class Replica implements LogListener {
         if (clock.hasJumped()) {
             context.metrics().logTimeJumps().increment();
         }
+        workers.setOwnTerm(term);
         Sequencer leader = new Sequencer(context, clock, incarnation);
         sequencer = leader;
         gridScans = ScanScheduler.start(context, leader);
@@ -297,6 +301,7 @@ public final class Replica implements LogListener {
             }
         }
         observations.flushObservations(sequencer);
+        workers.sendEntries();
         router.expireCalls();
         context.readBarrier().expireWaiters();
         context.committed().getArchiveWriter().scheduleWrite(environment.backgroundExecutor());

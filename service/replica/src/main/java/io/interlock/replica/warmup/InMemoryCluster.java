@@ -87,6 +87,7 @@ public final class InMemoryCluster implements AutoCloseable {
                         Runnable::run,
                         loop,
                         loop,
+                        List.of(loop),
                         network,
                         createLog(id, network),
                         new Archive(new MemoryStore()),

@@ -13,11 +13,11 @@ import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
 import java.util.List;
 
-final class TestStates {
+public final class TestStates {
     private TestStates() {}
 
     /** Returns a state with the operator alice and the breaker Q0, which has never reported. */
-    static InterlockState createSingleBreakerState() {
+    public static InterlockState createSingleBreakerState() {
         ModelDefinition model = new TestNetworkBuilder()
                 .addBreaker("Q0", "bus", "bay", Position.OPEN)
                 .buildDefinition();

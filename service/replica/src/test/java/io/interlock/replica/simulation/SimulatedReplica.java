@@ -124,6 +124,7 @@ public final class SimulatedReplica {
                 process,
                 diskExecutor,
                 diskExecutor,
+                List.of(process),
                 network,
                 new ObservedLog(process, log, observers),
                 new Archive(archiveStore),

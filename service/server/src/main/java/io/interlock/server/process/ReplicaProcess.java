@@ -34,6 +34,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -41,6 +42,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +53,9 @@ public final class ReplicaProcess implements AutoCloseable {
 
     /** Archiving, a snapshot, two model compilations, the alarm scan and shadow observations can run at once. */
     private static final int BACKGROUND_THREAD_COUNT = 6;
+
+    /** Each worker has a copy of the state, and applies every entry. */
+    private static final int MAX_WORKER_COUNT = 3;
 
     private static final Executor START_UP_EXECUTOR =
             task -> Thread.ofPlatform().name("start-up").daemon().start(task);
@@ -146,6 +151,10 @@ public final class ReplicaProcess implements AutoCloseable {
         Executor encoderExecutor = createExecutor("log-encoder", 1);
         Executor backgroundExecutor = createExecutor("background", BACKGROUND_THREAD_COUNT);
         Executor queryExecutor = createExecutor("query", QueryClass.countWorkers());
+        int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, MAX_WORKER_COUNT);
+        List<Executor> workerThreads = Stream.generate(() -> createExecutor("worker", 1))
+                .limit(workerCount)
+                .toList();
         EventLoop consensusLoop = addResource(new NettyEventLoop("consensus"));
         EventLoop stateLoop = addResource(new NettyEventLoop("state"));
         ReplicatedLog log = ReplicatedLogs.create(
@@ -170,6 +179,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 encoderExecutor,
                 backgroundExecutor,
                 queryExecutor,
+                workerThreads,
                 network,
                 log,
                 archive,

@@ -1,0 +1,118 @@
+package io.interlock.replica.workers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Submission;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.model.Action;
+import io.interlock.core.state.ArchiveLookup;
+import io.interlock.core.state.Decider;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.replica.ReplicaMetrics;
+import io.interlock.replica.commit.TestStates;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StateWorkersTest {
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ReplicaMetrics metrics = ReplicaMetrics.registerMeters(new SimpleMeterRegistry());
+    private boolean hasRecentState = true;
+    private final StateWorkers workers =
+            new StateWorkers(List.of(tasks::add, tasks::add), metrics, () -> hasRecentState, (message, cause) -> {
+                throw new AssertionError(message, cause);
+            });
+    private final InterlockState state = TestStates.createSingleBreakerState();
+    private final Decider decider =
+            new Decider(state, 0, ArchiveLookup.EMPTY, (entry, effects) -> workers.addEntry(entry, state));
+
+    @Test
+    void verifiesEachDecisionOnce() {
+        logTick();
+        decideCommands(1_001);
+        runWorkers();
+
+        assertThat(metrics.verifiedDecisions().count()).isEqualTo(1_001);
+        assertThat(metrics.unverifiedDecisions().count()).isZero();
+        assertThat(metrics.verificationMismatches().count()).isZero();
+    }
+
+    @Test
+    void findsEveryDecisionOnAWrongStateAmongCorrectOnes() {
+        logTick();
+        for (int count = 0; count < 3; count++) {
+            decideCommands(500);
+            Reading reading = state.getTopology().getReading(0);
+            state.getTopology().setReading(0, Reading.CLOSED);
+            decideCommands(1);
+            state.getTopology().setReading(0, reading);
+        }
+        runWorkers();
+
+        assertThat(metrics.verificationMismatches().count()).isEqualTo(3);
+    }
+
+    @Test
+    void skipsTheDecisionsOfItsOwnTerm() {
+        workers.setOwnTerm(0);
+        logTick();
+        decideCommands(3);
+        runWorkers();
+
+        assertThat(metrics.verifiedDecisions().count()).isZero();
+        assertThat(metrics.unverifiedDecisions().count()).isZero();
+    }
+
+    @Test
+    void countsWhatItSkipsBehindABacklogAndThenResumes() {
+        for (int count = 0; count <= StateWorkers.MAX_PENDING_ENTRIES; count++) {
+            logTick();
+        }
+        decideCommands(2);
+        assertThat(workers.submitTask(copy -> {})).isFalse();
+        runWorkers();
+        logTick();
+        decideCommands(3);
+        runWorkers();
+
+        assertThat(metrics.unverifiedDecisions().count()).isEqualTo(2);
+        assertThat(metrics.verifiedDecisions().count()).isEqualTo(3);
+        assertThat(metrics.verificationMismatches().count()).isZero();
+    }
+
+    @Test
+    void runsATaskOnAllAddedEntriesOnceTheReplicaHasCaughtUp() {
+        List<Long> versions = new ArrayList<>();
+        hasRecentState = false;
+        logTick();
+        assertThat(workers.submitTask(copy -> versions.add(copy.getVersion()))).isFalse();
+
+        hasRecentState = true;
+        decideCommands(2);
+        assertThat(workers.submitTask(copy -> versions.add(copy.getVersion()))).isTrue();
+        runWorkers();
+        assertThat(versions).containsExactly(state.getVersion());
+    }
+
+    private void logTick() {
+        decider.decideReport(new EntryContent.Tick());
+    }
+
+    private void decideCommands(int count) {
+        for (int index = 0; index < count; index++) {
+            decider.decideRequest(new Submission(
+                    "alice", new Request.Command("key" + state.getVersion(), "Q0", Action.CLOSE, false, null, false)));
+        }
+    }
+
+    private void runWorkers() {
+        workers.sendEntries();
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+    }
+}
