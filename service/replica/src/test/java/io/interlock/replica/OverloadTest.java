@@ -81,6 +81,24 @@ class OverloadTest {
     }
 
     @Test
+    void shortensTheQueueOnlyWhileAnOverloadLasts() {
+        leader.setDecisionDurationMs(1);
+        List<CompletableFuture<Resource>> calls = new ArrayList<>();
+        // Two requests arrive for each one that is decided.
+        for (int decidedCount = 0; decidedCount < 1_500; decidedCount++) {
+            calls.addAll(submitCommands(leader, "alice", Action.CLOSE, 2));
+            int expectedCount = decidedCount;
+            group.waitUntil("a decision", () -> appends.size() > expectedCount);
+        }
+
+        assertThat(awaitFailures(calls.subList(2_500, 3_000)))
+                .hasSizeBetween(200, 260)
+                .containsOnly("OVERLOADED: The request waited more than 25 ms at the leader");
+        assertThat(awaitFailures(submitCommands(leader, "alice", Action.CLOSE, 190)))
+                .isEmpty();
+    }
+
+    @Test
     void fullQueueEvictsOnlyRequestsOfTheFloodingUsers() {
         setDiskLatencyMs(100);
         List<CompletableFuture<Resource>> flood = new ArrayList<>();

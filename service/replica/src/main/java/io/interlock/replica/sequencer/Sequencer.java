@@ -17,6 +17,7 @@ import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.core.telemetry.TelemetryResult;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.FairQueue;
+import io.interlock.replica.admission.QueueDelayLimit;
 import io.interlock.replica.admission.RequestPriority;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.EncodedEntry;
@@ -40,9 +41,6 @@ public final class Sequencer {
     private static final int MAX_REQUESTS_PER_PASS = 32;
     private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(1);
 
-    /** Behind a backlog, a request that has waited this long would be answered late, and would make later ones late. */
-    private static final long MAX_QUEUE_DELAY_MS = 200;
-
     /** Holds what three replicas admit of one user. */
     private static final int QUEUE_CAPACITY_FACTOR = 3;
 
@@ -52,6 +50,7 @@ public final class Sequencer {
     private final SpeculativeState speculative;
     private final FairQueue<QueuedRequest> queue;
     private final ReceiptPrefetcher receipts;
+    private final QueueDelayLimit delayLimit = new QueueDelayLimit();
 
     private boolean isPassScheduled;
 
@@ -94,10 +93,14 @@ public final class Sequencer {
         }
         boolean isUrgent = RequestPriority.isUrgent(
                 submission.request(), speculative.getState().getModel());
+        long nowMs = speculative.readLogTimeMs();
+        if (queue.isEmpty()) {
+            delayLimit.startBacklog(nowMs);
+        }
         QueuedRequest evicted = queue.add(
                 submission.user(),
                 isUrgent,
-                new QueuedRequest(submission, isUrgent, speculative.readLogTimeMs(), deadlineLogTimeMs, callback));
+                new QueuedRequest(submission, isUrgent, nowMs, deadlineLogTimeMs, callback));
         receipts.addRequest(submission);
         if (evicted != null) {
             receipts.discardRequest(evicted.submission());
@@ -206,14 +209,16 @@ public final class Sequencer {
 
     private void handleRequest(QueuedRequest request) {
         Receipt original = receipts.takeReceipt(request.submission());
+        long nowMs = speculative.readLogTimeMs();
+        long maxDelayMs = delayLimit.getLimitMs(nowMs);
         if (original != null) {
             replayReceipt(request, original);
-        } else if (speculative.readLogTimeMs() > request.deadlineLogTimeMs()) {
+        } else if (nowMs > request.deadlineLogTimeMs()) {
             shedRequest(request, "The deadline of the request passed before the leader could decide it");
         } else if (!request.isUrgent()
                 && queue.getSize() > MAX_REQUESTS_PER_PASS
-                && speculative.readLogTimeMs() - request.arrivalLogTimeMs() > MAX_QUEUE_DELAY_MS) {
-            shedRequest(request, "The request waited more than " + MAX_QUEUE_DELAY_MS + " ms at the leader");
+                && nowMs - request.arrivalLogTimeMs() > maxDelayMs) {
+            shedRequest(request, "The request waited more than " + maxDelayMs + " ms at the leader");
         } else {
             long startNs = context.getLoop().getMonotonicTimeNs();
             decideRequest(request);

@@ -1,0 +1,25 @@
+package io.interlock.replica.admission;
+
+/**
+ * The longest wait behind a backlog, after which a request is shed. A burst may use most of the answer time. A backlog
+ * that lasts is an overload: a long queue then serves no more requests than a short one, and makes all of them late.
+ */
+public final class QueueDelayLimit {
+    private static final long BURST_DELAY_MS = 200;
+
+    /** Below the client's retry delay, so that it sends no second attempt for a request that is served. */
+    private static final long OVERLOAD_DELAY_MS = 25;
+
+    private static final long MAX_BURST_DURATION_MS = 1_000;
+
+    private long backlogStartMs;
+
+    /** Reports that a request arrives at an empty queue. */
+    public void startBacklog(long nowMs) {
+        backlogStartMs = nowMs;
+    }
+
+    public long getLimitMs(long nowMs) {
+        return nowMs - backlogStartMs > MAX_BURST_DURATION_MS ? OVERLOAD_DELAY_MS : BURST_DELAY_MS;
+    }
+}
