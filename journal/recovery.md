@@ -16,8 +16,8 @@ Two simpler designs were rejected on paper:
 
 | Seeds failing | Cause | Fix |
 | --- | --- | --- |
-| 3 of 100 | A replacement was promoted before the old voter was removed. Losing the new disk then left two dead voters of four | Remove first. The promotion then needs a majority of the previous voters too, or two voters could recover without it |
-| 7 of 1,500 | After a restart the last configuration looks uncommitted, so an old promotion demanded the previous voters again | Repeat the configuration after a promotion and in each term |
+| 3 of 100 | A replacement was promoted before the old voter was removed. Losing the new disk then left two dead voters of four | Remove first. The promotion then needed a majority of the previous voters too, [until that stopped clusters](membership-changes.md) |
+| 7 of 1,500 | After a restart the last configuration looks uncommitted, so an old promotion demanded the previous voters again | The configuration was repeated after a promotion and in each term |
 | 1 of 1,500 | Compaction overtook each snapshot transfer | The leader keeps up to 200,000 entries or 128 MiB for a connected follower |
 
 After the fixes 6,000 seeds passed, and 600 more with members being removed and added.

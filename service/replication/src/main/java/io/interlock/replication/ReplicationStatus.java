@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation the value given at bootstrap, restore or forced recovery; 0 until an empty replica has joined
  * @param isReady whether the replica is a voter, is not suspect, knows a leader and has caught up
- * @param detail why the replica is not ready, or empty
+ * @param detail why the replica is not ready, or else which membership change is not complete, or empty
  * @param appliedIndex the index up to which the application has processed the log
  */
 public record ReplicationStatus(

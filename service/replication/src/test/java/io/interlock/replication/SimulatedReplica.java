@@ -54,6 +54,10 @@ final class SimulatedReplica implements LogListener {
         return process.isAlive() && log.getStatus().isReady();
     }
 
+    boolean isClean() {
+        return isReady() && log.getStatus().detail().isEmpty();
+    }
+
     /** Appends a payload of {@code sizeBytes} that names its term and its position in that term. */
     byte[] appendEntry(int sizeBytes) {
         byte[] payload = new byte[sizeBytes];

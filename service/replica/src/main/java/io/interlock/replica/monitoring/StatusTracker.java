@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes a summary of the committed state from the state thread, so that any thread can read the status. */
@@ -177,7 +178,10 @@ public final class StatusTracker implements CommitListener {
                 replication.incarnation(),
                 unreadiness.isEmpty() && (startUpTask.isEmpty() || hasSeenOutage),
                 hasQuorum,
-                unreadiness.isEmpty() ? startUpTask : unreadiness,
+                Stream.of(unreadiness, startUpTask, replication.detail())
+                        .filter(detail -> !detail.isEmpty())
+                        .findFirst()
+                        .orElse(""),
                 ageMs,
                 state.networkVersion(),
                 state.logTimeMs(),

@@ -206,7 +206,7 @@ final class Elections {
     }
 
     private void sendRequest(RequestVote request) {
-        quorums.listConnectedVoters().forEach(voter -> voter.sendMessage(request));
+        quorums.listConnectedVotersAndWitnesses().forEach(voter -> voter.sendMessage(request));
         advanceCampaign(request);
     }
 

@@ -79,39 +79,34 @@ final class LogShipper {
         streams.values().forEach(FollowerStream::sendPending);
     }
 
-    /**
-     * Reports no match index above that of a majority, because MicroRaft would commit on half of an even number of
-     * voters. A promotion also needs a majority of the previous voters, so that their recovery quorum cannot miss it.
-     */
+    /** Reports no match index above that of a majority: MicroRaft would commit on half of an even number of voters. */
     private void advanceCommitIndex() {
         if (raft.getCommitIndex() == raft.getLog().getLastIndex()) {
             return;
         }
         List<MemberId> voters = raft.getMembership().voters();
-        List<MemberId> previousVoters = raft.getLog().getCluster().membership().voters();
-        long majorityIndex = computeMajorityIndex(voters);
-        if (previousVoters.size() < voters.size()) {
-            majorityIndex = Math.min(majorityIndex, computeMajorityIndex(previousVoters));
-        }
+        long majorityIndex =
+                findSharedIndex(voters, Quorums.computeMajoritySize(voters.size()), this::computeCountedIndex);
         for (MemberId voter : voters) {
             raft.setMatchIndex(voter, Math.min(computeCountedIndex(voter), majorityIndex));
         }
         raft.advanceCommitIndex();
     }
 
-    private long computeMajorityIndex(List<MemberId> voters) {
-        return findSharedIndex(voters, Quorums.computeMajoritySize(voters.size()), this::computeCountedIndex);
-    }
-
-    /** The acknowledgement of a suspect voter counts only as far as a whole recovery quorum has acknowledged. */
+    /**
+     * An acknowledgement counts only if it includes the configuration, so a replica that is a learner according to its own
+     * log has contributed to no commit. That of a suspect voter counts only as far as a recovery quorum has acknowledged.
+     */
     private long computeCountedIndex(MemberId voter) {
         long index = getAcceptedIndex(voter);
-        if (index == 0 || !isSuspect(voter)) {
-            return index;
+        if (index > 0 && isSuspect(voter)) {
+            List<MemberId> voters = raft.getMembership().voters();
+            index = Math.min(index, findSharedIndex(voters, quorums.getRecoverySize(), this::getAcceptedIndex));
+            for (MemberId witness : quorums.listWitnesses()) {
+                index = Math.min(index, getAcceptedIndex(witness));
+            }
         }
-        return Math.min(
-                index,
-                findSharedIndex(raft.getMembership().voters(), quorums.getRecoverySize(), this::getAcceptedIndex));
+        return index < raft.getMembershipIndex() ? 0 : index;
     }
 
     /** Returns the highest index that {@code voterCount} of {@code voters} have reached. */

@@ -33,8 +33,6 @@ final class MembershipChanges {
     private final Map<MemberId, Long> appendedBootNonces = new HashMap<>();
     private CompletableFuture<Void> pendingRequest = CompletableFuture.completedFuture(null);
     private long pendingRequestIndex;
-    /** Whether the last configuration entry may be a promotion, as it may be at the start of a term. */
-    private boolean mayEndWithPromotion = true;
 
     MembershipChanges(RaftCore raft, PeerNetwork network, LogShipper shipper) {
         this.raft = raft;
@@ -73,20 +71,12 @@ final class MembershipChanges {
         }
     }
 
-    /**
-     * Repeats the configuration after a promotion. A restarted replica considers only the last configuration in its log
-     * uncommitted, and an uncommitted promotion needs a majority of the previous voters too.
-     */
     private void appendNextMembership() {
-        Membership current = raft.getMembership();
-        Membership next = planNextMembership(current);
-        if (!next.equals(current)) {
+        Membership next = planNextMembership(raft.getMembership());
+        if (!next.equals(raft.getMembership())) {
             LOGGER.info("Changing the membership to voters {} and learners {}", next.voters(), next.learners());
-        } else if (!mayEndWithPromotion) {
-            return;
+            raft.appendOperation(next);
         }
-        mayEndWithPromotion = next.voters().size() > current.voters().size();
-        raft.appendOperation(next);
     }
 
     void onLeadershipEnd() {

@@ -1,6 +1,7 @@
 package io.interlock.replication.consensus;
 
 import io.interlock.replication.model.MemberId;
+import io.interlock.replication.model.Membership;
 import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.raft.RaftCore;
@@ -17,6 +18,9 @@ import java.util.function.Predicate;
  *   <li>a recovery quorum: so many voters, suspect or not, that it shares two with every earlier quorum. One bad disk
  *       then cannot hide a commit or a vote.
  * </ul>
+ *
+ * <p>Two voters share only one with a majority of three, so their recovery quorum also includes the learners, of which one
+ * may have been promoted. The argument is in {@code journal/membership-changes.md}.
  */
 final class Quorums {
     private final RaftCore raft;
@@ -50,17 +54,28 @@ final class Quorums {
         List<MemberId> voters = raft.getMembership().voters();
         int size = computeRecoverySize(voters.size());
         for (MemberId voter : voters) {
-            Peer peer = network.findReplica(voter.replicaId());
-            if (peer != null && !peer.getMemberId().equals(voter)) {
+            if (hasNewDisk(voter)) {
                 return Math.max(size - 1, computeMajoritySize(voters.size()));
             }
         }
         return size;
     }
 
-    /** Returns whether this replica and the connected voters that satisfy {@code isIncluded} are a quorum. */
+    /** Returns the learners that a recovery quorum must include. */
+    List<MemberId> listWitnesses() {
+        Membership membership = raft.getMembership();
+        return membership.voters().size() == 2
+                ? membership.learners().stream().filter(learner -> !hasNewDisk(learner)).toList()
+                : List.of();
+    }
+
+    /** Returns whether this replica and the connected members that satisfy {@code isIncluded} are a quorum. */
     boolean isQuorum(Predicate<Peer> isIncluded) {
-        return isTrustedMajority(isIncluded) || 1 + countOtherVoters(isIncluded) >= getRecoverySize();
+        return isTrustedMajority(isIncluded)
+                || (1 + countOtherVoters(isIncluded) >= getRecoverySize()
+                        && listWitnesses().stream()
+                                .map(network::findMember)
+                                .allMatch(peer -> peer != null && isIncluded.test(peer)));
     }
 
     /** As {@link #isQuorum}, but without any suspect replica. */
@@ -71,9 +86,26 @@ final class Quorums {
     }
 
     List<Peer> listConnectedVoters() {
+        return listConnectedPeers(raft.getMembership().voters());
+    }
+
+    /** Returns the peers whose votes a candidate may need. */
+    List<Peer> listConnectedVotersAndWitnesses() {
+        List<Peer> peers = listConnectedVoters();
+        peers.addAll(listConnectedPeers(listWitnesses()));
+        return peers;
+    }
+
+    /** Returns whether the replica of {@code member} is connected with a different disk. */
+    boolean hasNewDisk(MemberId member) {
+        Peer peer = network.findReplica(member.replicaId());
+        return peer != null && !peer.getMemberId().equals(member);
+    }
+
+    private List<Peer> listConnectedPeers(List<MemberId> members) {
         List<Peer> peers = new ArrayList<>();
-        for (MemberId voter : raft.getMembership().voters()) {
-            Peer peer = network.findMember(voter);
+        for (MemberId member : members) {
+            Peer peer = network.findMember(member);
             if (peer != null) {
                 peers.add(peer);
             }

@@ -1,13 +1,17 @@
 package io.interlock.replication.consensus;
 
 import io.interlock.replication.ReplicationStatus;
+import io.interlock.replication.model.ClusterState;
 import io.interlock.replication.model.MemberId;
+import io.interlock.replication.model.Membership;
 import io.interlock.replication.peer.Peer;
 import io.interlock.replication.peer.PeerNetwork;
 import io.interlock.replication.raft.RaftCore;
 import io.interlock.replication.storage.GroupCommitLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link ReplicationStatus} of a running replica. */
@@ -22,15 +26,15 @@ record StatusReporter(
 
     ReplicationStatus createStatus(@Nullable Leadership leadership) {
         MemberId leader = raft.getLeader();
-        String detail = explainUnreadiness();
+        String unreadiness = explainUnreadiness();
         return new ReplicationStatus(
                 raft.getSelf().replicaId(),
                 durableLog.getHardState().incarnation(),
                 getRole(),
                 raft.getTerm(),
                 leader == null ? null : leader.replicaId(),
-                detail.isEmpty(),
-                detail,
+                unreadiness.isEmpty(),
+                unreadiness.isEmpty() ? describeMembershipChange() : unreadiness,
                 raft.getLog().getLastIndex(),
                 raft.getCommitIndex(),
                 application.getAppliedIndex(),
@@ -77,14 +81,29 @@ record StatusReporter(
         return lagEntries > MAX_READY_LAG_ENTRIES ? lagEntries + " committed entries are not applied yet" : "";
     }
 
+    /** Returns an empty text once the committed voters are the registered replicas with their current disks. */
+    private String describeMembershipChange() {
+        ClusterState cluster = raft.getLog().getCluster();
+        Membership membership = cluster.membership();
+        Set<String> changingIds = new TreeSet<>(cluster.addresses().keySet());
+        for (MemberId voter : membership.voters()) {
+            if (!changingIds.remove(voter.replicaId()) || quorums.hasNewDisk(voter)) {
+                changingIds.add(voter.replicaId());
+            }
+        }
+        raft.getMembership().learners().forEach(learner -> changingIds.add(learner.replicaId()));
+        return changingIds.isEmpty() ? "" : "the membership change of " + changingIds + " is not complete";
+    }
+
     private String explainMissingLeader() {
         if (quorums.isQuorum(Peer::isResponsive)) {
             return "no leader is known";
         }
         int voterCount = raft.getMembership().voters().size();
+        List<String> witnessIds = quorums.listWitnesses().stream().map(MemberId::replicaId).toList();
         return "no quorum: of " + voterCount + " voters, " + Quorums.computeMajoritySize(voterCount)
                 + " must be reachable and not suspect, or " + Quorums.computeRecoverySize(voterCount)
-                + " must be reachable";
+                + " must be reachable" + (witnessIds.isEmpty() ? "" : " together with the learners " + witnessIds);
     }
 
     private List<ReplicationStatus.Member> listMembers(@Nullable Leadership leadership) {

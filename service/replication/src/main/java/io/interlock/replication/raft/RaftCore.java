@@ -102,6 +102,11 @@ public final class RaftCore {
         return membership;
     }
 
+    /** Returns the index of the entry or snapshot that holds {@link #getMembership}. */
+    public long getMembershipIndex() {
+        return node.getEffectiveMembers().getLogIndex();
+    }
+
     public boolean hasCommittedInTerm() {
         return log.getTermAt(getCommitIndex()) == getTerm();
     }
@@ -156,7 +161,7 @@ public final class RaftCore {
         if (getLeader() == null) {
             runtime.expireLeaderTimeout();
         }
-        RaftMessage response = runtime.exchangeMessage(node, RaftModels.toRaftMessage(sender, request));
+        RaftMessage response = runtime.exchangeMessage(node, RaftModels.toRaftMessage(sender, adaptToLearner(request)));
         return response instanceof PreVoteResponse preVote
                 ? new Vote(true, preVote.getTerm(), preVote.isGranted())
                 : new Vote(false, response.getTerm(), ((VoteResponse) response).isGranted());
@@ -215,6 +220,22 @@ public final class RaftCore {
 
     public void confirmReadRound(MemberId member, long readRound) {
         node.tryAckQuery(readRound, new MemberEndpoint(member));
+    }
+
+    /**
+     * A learner compares the candidate's log only with its own committed entries. It cannot lead, so a refusal for the
+     * sake of its other entries, whose acknowledgements have never counted, could prevent every election.
+     */
+    private RequestVote adaptToLearner(RequestVote request) {
+        if (isVoter() || log.getCluster().membership().voters().contains(getSelf())) {
+            return request;
+        }
+        int commitTerm = log.getTermAt(getCommitIndex());
+        boolean hasCommittedEntries = request.lastTerm() > commitTerm
+                || (request.lastTerm() == commitTerm && request.lastIndex() >= getCommitIndex());
+        return hasCommittedEntries
+                ? new RequestVote(request.kind(), request.term(), log.getLastIndex(), log.getLastTerm())
+                : request;
     }
 
     private RaftNodeImpl startNode(Snapshot snapshot, List<Entry> entries) {
