@@ -27,21 +27,23 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares the stored and transmitted types, without their {@link SinceLevel} elements, with the schema of release
- * 1.0.0. If it fails, mark the new element. The fixture never changes.
+ * Compares the stored and transmitted types, without the elements of higher {@link SinceLevel levels}, with the schemas
+ * of releases 1.0.0 and 2.0.0. If it fails, mark the new element with the newest level. The fixtures never change.
  */
 class FormatSchemaTest {
-    private static final Path FIXTURE = Path.of("src/test/fixtures/format-level-1.txt");
-
     private final List<String> lines = new ArrayList<>();
     private final Map<Class<?>, String> pathByType = new HashMap<>();
     private final List<String> markedPaths = new ArrayList<>();
+    private int level;
 
-    @Test
-    void marksEveryElementThatLevel1Lacks() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void marksEveryElementThatAReleasedLevelLacks(int releasedLevel) throws IOException {
+        level = releasedLevel;
         describeType("archive", ArchiveEntry.class);
         describeType("state", StateSnapshot.class);
         describeType("entry", LogEntry.class);
@@ -50,10 +52,10 @@ class FormatSchemaTest {
         describeType("peer", PeerMessage.class);
         describeType("fromGateway", GatewayToReplica.class);
         describeType("toGateway", ReplicaToGateway.class);
-        List<String> expected = Files.readAllLines(FIXTURE);
+        List<String> expected = Files.readAllLines(Path.of("src/test/fixtures/format-level-" + level + ".txt"));
 
         assertThat(lines.stream().filter(line -> !expected.contains(line)))
-                .as("elements without @SinceLevel")
+                .as("elements without a @SinceLevel above %d", level)
                 .isEmpty();
         assertThat(expected.stream().filter(line -> !lines.contains(line)))
                 .as("removed or changed elements")
@@ -112,6 +114,6 @@ class FormatSchemaTest {
     }
 
     private boolean recordMark(String path, @Nullable SinceLevel mark) {
-        return mark != null && markedPaths.add(path);
+        return mark != null && mark.value() > level && markedPaths.add(path);
     }
 }

@@ -141,9 +141,8 @@ class MembershipFailureTest {
         cluster.runForMs(20);
         List<String> liveIds = new ArrayList<>(listNewMemberIds(change));
         liveIds.removeAll(failedIds);
-        long oldVoterCount = liveIds.stream()
-                .filter(id -> !id.equals(change.getSubjectId()))
-                .count();
+        long oldVoterCount =
+                liveIds.stream().filter(id -> !id.equals(change.getSubjectId())).count();
         boolean hasResult = liveIds.stream().map(this::readMembership).anyMatch(change::isResult);
         int entryCount = cluster.history.getEntryCount();
 

@@ -65,7 +65,9 @@ final class Quorums {
     List<MemberId> listWitnesses() {
         Membership membership = raft.getMembership();
         return membership.voters().size() == 2
-                ? membership.learners().stream().filter(learner -> !hasNewDisk(learner)).toList()
+                ? membership.learners().stream()
+                        .filter(learner -> !hasNewDisk(learner))
+                        .toList()
                 : List.of();
     }
 

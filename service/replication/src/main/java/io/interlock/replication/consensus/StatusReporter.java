@@ -100,7 +100,8 @@ record StatusReporter(
             return "no leader is known";
         }
         int voterCount = raft.getMembership().voters().size();
-        List<String> witnessIds = quorums.listWitnesses().stream().map(MemberId::replicaId).toList();
+        List<String> witnessIds =
+                quorums.listWitnesses().stream().map(MemberId::replicaId).toList();
         return "no quorum: of " + voterCount + " voters, " + Quorums.computeMajoritySize(voterCount)
                 + " must be reachable and not suspect, or " + Quorums.computeRecoverySize(voterCount)
                 + " must be reachable" + (witnessIds.isEmpty() ? "" : " together with the learners " + witnessIds);
