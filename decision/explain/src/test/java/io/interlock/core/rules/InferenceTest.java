@@ -18,6 +18,7 @@ import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
@@ -231,7 +232,7 @@ class InferenceTest {
             RandomScenario generator = new RandomScenario(seed, seed % 4 == 0 ? 6 : 1);
             state = generator.getScenario().getState();
             model = state.getModel();
-            traversal = new Traversal(model);
+            traversal = new Traversal(model, new WorkMeter());
             for (int step = 0; step < 24; step++) {
                 generator.recordOutcome(generator.generateCommand(), false);
                 check.run();

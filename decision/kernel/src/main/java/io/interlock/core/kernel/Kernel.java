@@ -10,6 +10,7 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
@@ -47,7 +48,12 @@ public final class Kernel {
     public Kernel(NetworkState state) {
         this.state = state;
         model = state.getModel();
-        traversal = new Traversal(model);
+        traversal = new Traversal(model, new WorkMeter());
+    }
+
+    /** Returns the meter for all work on this state, the prover's included. */
+    public WorkMeter getWorkMeter() {
+        return traversal.getMeter();
     }
 
     /** Returns a kernel for {@code stateCopy} that reuses the proofs of this one. */

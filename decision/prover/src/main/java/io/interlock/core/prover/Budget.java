@@ -16,7 +16,6 @@ final class Budget {
     private final Workspace workspace;
     private final long firstStep;
     private final long stepLimit;
-    private long extraStepCount;
 
     /** Ends a search without a result. */
     static final class ExhaustedException extends RuntimeException {
@@ -41,12 +40,12 @@ final class Budget {
     }
 
     long getUsedSteps() {
-        return workspace.getStepCount() - firstStep + extraStepCount;
+        return workspace.getStepCount() - firstStep;
     }
 
     /** Counts work other than graph searches. */
     void addSteps(long stepCount) {
-        extraStepCount += stepCount;
+        workspace.meter().addSteps(stepCount);
     }
 
     /** Returns the steps that are left, or throws {@link ExhaustedException}. */

@@ -7,6 +7,7 @@ import static io.interlock.core.kernel.network.Feature.SOURCE;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.NetworkState;
@@ -29,6 +30,7 @@ public final class PathFinder {
     private final Adjacency adjacency;
     private final EarthIndex earthIndex;
     private final SearchGuide guide;
+    private final WorkMeter meter;
 
     /** For each node: the mark of the frontier that visited it last, its predecessor, and the edge from that. */
     private final int[] visits;
@@ -36,7 +38,6 @@ public final class PathFinder {
     private final Frontier forward = new Frontier();
     private final Frontier backward = new Frontier();
     private int lastMark;
-    private long stepCount;
 
     /** How a search ended. */
     public enum Outcome {
@@ -88,17 +89,13 @@ public final class PathFinder {
         }
     }
 
-    PathFinder(NetworkState state, SearchGuide guide) {
+    PathFinder(NetworkState state, SearchGuide guide, WorkMeter meter) {
+        this.meter = meter;
         GridModel model = state.getModel();
         earthIndex = new EarthIndex(state);
         this.guide = guide;
         adjacency = model.getAdjacency();
         visits = new int[3 * model.getNodes().size()];
-    }
-
-    /** Returns the number of nodes that all searches have visited. */
-    long getStepCount() {
-        return stepCount;
     }
 
     /** Follows the edges whose value is at least {@code bound}. A connection is searched from both ends. */
@@ -140,7 +137,8 @@ public final class PathFinder {
         }
         forward.startAt(IntList.of(atom.start()));
         boolean isGuided = (atom.features() & SOURCE) != 0;
-        for (long step = 0; step < stepLimit; step++, stepCount++) {
+        for (long step = 0; step < stepLimit; step++) {
+            meter.addSteps(1);
             boolean isForward = targets == null || step % 2 == 0;
             Frontier frontier = isForward ? forward : backward;
             int node = frontier.pollNode();

@@ -3,6 +3,7 @@ package io.interlock.core.topology;
 import io.interlock.core.kernel.Kernel;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
@@ -47,8 +48,13 @@ public final class TopologyState extends NetworkState {
         return kernel;
     }
 
+    /** Returns the meter that counts and limits all work of the checks on this state. */
+    public WorkMeter getWorkMeter() {
+        return kernel.getWorkMeter();
+    }
+
     public Workspace getWorkspace() {
-        workspace = workspace == null ? new Workspace(this, guide) : workspace;
+        workspace = workspace == null ? new Workspace(this, guide, getWorkMeter()) : workspace;
         return workspace;
     }
 

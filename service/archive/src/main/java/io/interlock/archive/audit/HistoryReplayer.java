@@ -10,9 +10,9 @@ import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
 
 /** Rebuilds the state at each version of a {@link History}. After a gap it continues from the next checkpoint. */
-final class HistoryReplayer {
+public final class HistoryReplayer {
     /** Observes a replay. */
-    interface Visitor {
+    public interface Visitor {
         /** Receives an entry with the state that it was decided on, and returns whether to continue. */
         boolean visitEntry(InterlockState predecessor, LogEntry entry);
 
@@ -28,7 +28,7 @@ final class HistoryReplayer {
     }
 
     /** Replays from the last checkpoint at or before {@code networkVersion}, or else from the start. */
-    static void replayHistory(History history, long networkVersion, Visitor visitor) {
+    public static void replayHistory(History history, long networkVersion, Visitor visitor) {
         history.scanItems(networkVersion, new HistoryReplayer(visitor)::replayItem);
     }
 

@@ -52,7 +52,7 @@ public final class Grids {
     }
 
     /** Does all that the evaluator does for a request: a new command, or the dispatch of {@code permitId}. */
-    static Verdict decideCommand(
+    public static Verdict decideCommand(
             CommandEvaluator evaluator, GridModel model, Command command, @Nullable String permitId) {
         Verdict verdict = evaluator.checkCommand(command, permitId, List.of());
         if (verdict.approval() != null) {

@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Checks a proof that no world satisfies a formula. It has no work limit, and trusts nothing in the proof. */
+/** Checks a proof that no world satisfies a formula. It trusts nothing in the proof. */
 public final class ProofChecker {
     /** Bounds the recursion. A deeper proof is rejected. */
     public static final int MAX_DEPTH = 200;
@@ -91,7 +91,8 @@ public final class ProofChecker {
         return false;
     }
 
-    private static boolean checkPath(WorldSet worlds, Atom atom, IntList edges) {
+    private boolean checkPath(WorldSet worlds, Atom atom, IntList edges) {
+        traversal.getMeter().addSteps(edges.size());
         Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
         int node = atom.start();
         for (int edge : edges.toIntArray()) {
@@ -130,6 +131,7 @@ public final class ProofChecker {
     }
 
     private boolean isFalse(Formula formula, Set<Literal> falseLiterals, Set<Literal> trueLiterals) {
+        traversal.getMeter().addSteps(1);
         if (formula instanceof Literal literal) {
             return falseLiterals.contains(literal) || trueLiterals.contains(literal.negate());
         }

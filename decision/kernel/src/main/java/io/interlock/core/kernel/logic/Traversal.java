@@ -9,6 +9,7 @@ import java.util.function.IntPredicate;
 /** The one graph search of the kernel. It reuses its arrays, so it is neither thread-safe nor reentrant. */
 public final class Traversal {
     private final Adjacency adjacency;
+    private final WorkMeter meter;
 
     /** The number of the certain component in which each node was last visited. Numbers are never reused. */
     private final long[] componentNumbers;
@@ -16,16 +17,15 @@ public final class Traversal {
     private final IntArrayList seeds = new IntArrayList();
     private final IntArrayList component = new IntArrayList();
     private long componentNumber;
-    private long stepCount;
 
-    public Traversal(GridModel model) {
+    public Traversal(GridModel model, WorkMeter meter) {
+        this.meter = meter;
         adjacency = model.getAdjacency();
         componentNumbers = new long[model.getNodes().size()];
     }
 
-    /** Returns the number of nodes that all searches have visited. */
-    public long getStepCount() {
-        return stepCount;
+    public WorkMeter getMeter() {
+        return meter;
     }
 
     /**
@@ -35,7 +35,7 @@ public final class Traversal {
      */
     public boolean visitRegion(
             WorldSet worlds, Frame frame, IntList starts, Barrier barrier, long stepLimit, IntPredicate visitor) {
-        long firstStep = stepCount;
+        long firstStep = meter.getStepCount();
         long previousNumber = componentNumber;
         seeds.clear();
         seeds.addAll(starts);
@@ -49,7 +49,8 @@ public final class Traversal {
             component.clear();
             addNode(seeds.getInt(seedIndex));
             for (int index = 0; index < component.size() && !isBlocked; index++) {
-                if (++stepCount - firstStep > stepLimit) {
+                meter.addSteps(1);
+                if (meter.getStepCount() - firstStep > stepLimit) {
                     return false;
                 }
                 int node = component.getInt(index);

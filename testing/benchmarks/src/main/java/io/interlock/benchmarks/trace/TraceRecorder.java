@@ -1,0 +1,147 @@
+package io.interlock.benchmarks.trace;
+
+import io.interlock.archive.History;
+import io.interlock.archive.audit.HistoryReplayer;
+import io.interlock.archive.store.RocksDbStore;
+import io.interlock.benchmarks.check.Grids;
+import io.interlock.benchmarks.trace.Trace.EventType;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Hold;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.topology.TopologyState;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** Converts the history that {@code interlock bench --directory} leaves in a replica into a {@link Trace}. */
+@CommandLine.Command(name = "record-trace", mixinStandardHelpOptions = true)
+public final class TraceRecorder implements Callable<Integer> {
+    @Option(names = "--data", required = true, description = "A replica's data directory.")
+    Path dataDirectory = Path.of("");
+
+    @Option(names = "--grid", required = true, description = "generated:STATIONS:SEED, bare:STATIONS:SEED or file.")
+    String grid = "";
+
+    @Option(names = "--model", description = "The model for --grid file.")
+    @Nullable
+    Path modelFile;
+
+    @Option(names = "--output", required = true)
+    Path outputFile = Path.of("");
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new TraceRecorder()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        try (History history = new History(
+                        RocksDbStore.openReadOnly(dataDirectory.resolve(History.DIRECTORY_NAME)),
+                        Duration.ofMillis(Long.MAX_VALUE),
+                        Long.MAX_VALUE);
+                PrintWriter output = new PrintWriter(
+                        new GZIPOutputStream(Files.newOutputStream(outputFile)), false, StandardCharsets.UTF_8)) {
+            GridModel model = Trace.createModel(grid, modelFile);
+            Recording recording = new Recording(Grids.createNormalState(model), output);
+            recording.writeEvent(EventType.GRID, grid, model.getPoints().size());
+            HistoryReplayer.replayHistory(history, 0, recording);
+            return output.checkError() ? 1 : 0;
+        }
+    }
+
+    /** Before each decision, writes how the recorded state differs from the replica's. */
+    private static final class Recording implements HistoryReplayer.Visitor {
+        private final TopologyState recorded;
+        private final GridModel model;
+        private final PrintWriter output;
+        private Set<OutstandingCommand> recordedPermits = Set.of();
+        private int lastPoint;
+
+        Recording(TopologyState recorded, PrintWriter output) {
+            this.recorded = recorded;
+            this.output = output;
+            model = recorded.getModel();
+        }
+
+        @Override
+        public boolean visitEntry(InterlockState predecessor, LogEntry entry) {
+            if (entry.content() instanceof EntryContent.Answer answer
+                    && answer.receipt().reply() instanceof Decision decision) {
+                String permitId = answer.receipt().submission().request() instanceof Request.Dispatch dispatch
+                        ? dispatch.permitId()
+                        : null;
+                Permit permit = permitId == null ? null : predecessor.findOutstandingPermit(permitId);
+                if (permitId == null || (permit != null && permit.state() == PermitState.ISSUED)) {
+                    writeEvent(EventType.VERSION, predecessor.getVersion());
+                    writeChanges(predecessor.getTopology());
+                    Command command = new Command(
+                            model.getPoints().requireIndex(decision.device()),
+                            decision.action(),
+                            decision.synchronize());
+                    writeEvent(
+                            EventType.REQUEST, Trace.formatCommand(command) + (permitId == null ? "" : " " + permitId));
+                }
+            }
+            return true;
+        }
+
+        void writeEvent(EventType type, Object... words) {
+            output.print(type + Arrays.stream(words).map(word -> " " + word).collect(Collectors.joining()) + "\n");
+        }
+
+        private void writeChanges(TopologyState state) {
+            Set<OutstandingCommand> permits = new LinkedHashSet<>(state.listOutstanding());
+            Set<String> permitIds =
+                    permits.stream().map(OutstandingCommand::permitId).collect(Collectors.toSet());
+            recordedPermits.stream()
+                    .filter(permit -> !permitIds.contains(permit.permitId()))
+                    .forEach(permit ->
+                            writeEvent(EventType.PERMIT_END, permit.command().device(), permit.permitId()));
+            permits.stream()
+                    .filter(permit -> !recordedPermits.contains(permit))
+                    .forEach(permit -> writeEvent(
+                            EventType.PERMIT,
+                            Trace.formatCommand(permit.command()),
+                            permit.permitId(),
+                            permit.phase(),
+                            permit.checkVersion(),
+                            permit.windowEndMs()));
+            recordedPermits = permits;
+            for (int point = 0; point < model.getPoints().size(); point++) {
+                if (state.getReading(point) != recorded.getReading(point)) {
+                    recorded.setReading(point, state.getReading(point));
+                    writeEvent(EventType.READING, point - lastPoint, state.getReading(point));
+                    lastPoint = point;
+                }
+            }
+            for (int section = 0; section < model.getSectionCount(); section++) {
+                List<Hold> holds = state.getHolds(section);
+                if (holds.isEmpty() != recorded.getHolds(section).isEmpty()) {
+                    recorded.setHolds(section, holds);
+                    writeEvent(EventType.HOLD, section, !holds.isEmpty());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.interlock.benchmarks.trace;
+
+import io.interlock.benchmarks.check.Grids;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.rules.CommandEvaluator;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.Verdict;
+import io.interlock.core.topology.TopologyState;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
+import java.util.LongSummaryStatistics;
+
+/** The work and the CPU time of each request in one replay of a {@link Trace}, from empty caches. */
+record TraceReplay(long[] stepCounts, long[] cpuTimesNs, int permittedCount, int undecidedCount) {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    static TraceReplay replayTrace(Trace trace) {
+        TopologyState state = Grids.createNormalState(trace.model());
+        CommandEvaluator evaluator = new CommandEvaluator(state, RuleModes.DEFAULTS, point -> 100);
+        LongList stepCounts = new LongArrayList();
+        LongList cpuTimesNs = new LongArrayList();
+        int permittedCount = 0;
+        int undecidedCount = 0;
+        for (Trace.Event event : trace.events()) {
+            switch (event) {
+                case Trace.Change change -> change.action().accept(state);
+                case Trace.Request(Command command, String permitId) -> {
+                    long firstStep = state.getWorkMeter().getStepCount();
+                    long startNs = THREADS.getCurrentThreadCpuTime();
+                    Verdict verdict = Grids.decideCommand(evaluator, trace.model(), command, permitId);
+                    cpuTimesNs.add(THREADS.getCurrentThreadCpuTime() - startNs);
+                    stepCounts.add(state.getWorkMeter().getStepCount() - firstStep);
+                    permittedCount += verdict.approval() == null ? 0 : 1;
+                    undecidedCount += isUndecided(verdict) ? 1 : 0;
+                }
+            }
+        }
+        return new TraceReplay(stepCounts.toLongArray(), cpuTimesNs.toLongArray(), permittedCount, undecidedCount);
+    }
+
+    WorkFigures getFigures() {
+        LongSummaryStatistics steps = Arrays.stream(stepCounts).summaryStatistics();
+        return new WorkFigures(
+                stepCounts.length, permittedCount, undecidedCount, Math.round(steps.getAverage()), steps.getMax());
+    }
+
+    /** Returns whether a work limit alone refuses the command, or voids another permit. */
+    private static boolean isUndecided(Verdict verdict) {
+        return verdict.approval() == null
+                ? verdict.reasons().stream().allMatch(Reason::undecided)
+                : verdict.preemptions().stream().anyMatch(Verdict.Preemption::undecided);
+    }
+}
