@@ -11,13 +11,13 @@ import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALU
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.telemetry.ObjectEvent;
 import io.interlock.core.telemetry.PointValue;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.protocol.gateway.GatewayToReplica;
-import io.interlock.protocol.gateway.ObjectEvent;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -90,7 +90,7 @@ class Iec104PollTest extends AbstractIec104Test {
     void distrustsAReplyThatContradictsTheEventOfAnotherGateway() {
         dialStation(Map.of());
         runForMs(90);
-        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(CLOSING_EVENT)));
+        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(CLOSING_EVENT), true));
         runForMs(5000);
 
         assertThat(leader.getValues("A.Q0")).containsExactly(UNCONFIRMED);
@@ -129,6 +129,20 @@ class Iec104PollTest extends AbstractIec104Test {
         assertThat(leader.getValues("A.Q0")).endsWith(OPEN);
     }
 
+    @Test
+    void adoptsTheEventOfAnotherGatewayAtOnceDespiteOldChangesOnItsOwnConnection() {
+        linkStation(Map.of());
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_OFF);
+        runForMs(16_000);
+        holdInterrogation();
+
+        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(CLOSING_EVENT), false));
+        runForMs(20);
+
+        assertThat(leader.getValues("A.Q0")).endsWith(OPEN, UNCONFIRMED);
+    }
+
     @ParameterizedTest
     @CsvSource({"0,UNCONFIRMED", "6000,OPEN"})
     void discardsItsOwnEventOnlyIfAnotherGatewaysAlarmCanHaveBeenCleared(long delayMs, PointValue expected) {
@@ -141,7 +155,7 @@ class Iec104PollTest extends AbstractIec104Test {
     }
 
     private void relayEvents(ObjectEvent... events) {
-        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(events)));
+        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(events), false));
         runForMs(650);
     }
 

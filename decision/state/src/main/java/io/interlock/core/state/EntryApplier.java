@@ -70,6 +70,7 @@ final class EntryApplier {
             case EntryContent.Telemetry telemetry -> state.getTables().applyTelemetry(telemetry, transaction);
             case EntryContent.Setups setups ->
                 state.getSupervision().applySetups(setups, state.getTables(), transaction);
+            case EntryContent.UnconfirmedEvents events -> state.getSupervision().storeUnconfirmedEvents(events);
             case EntryContent.Relay relay ->
                 state.getSupervision().applyRelay(relay.command(), state.getTables(), transaction);
             case EntryContent.Findings findings -> {

@@ -102,6 +102,11 @@ final class DataTransfer {
         }
     }
 
+    /** Call it while the station cannot answer through no fault of its own. */
+    void restartPollTimeouts(long nowNs) {
+        pollersByCommonAddress.values().forEach(poller -> poller.restartTimeout(nowNs));
+    }
+
     /** Publishes each station's problem, and throws if a poll is overdue and no station would lose by a reconnection. */
     void checkPolls(long nowNs) {
         pollersByStation.forEach((station, pollers) -> {

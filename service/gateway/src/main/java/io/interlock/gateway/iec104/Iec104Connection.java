@@ -41,6 +41,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private final long clockOriginNs;
     private final LinkLayer link;
     private final DataTransfer transfer;
+    private final EventAcknowledger acknowledger;
     private @Nullable Long startRequestTimeNs;
 
     Iec104Connection(
@@ -61,6 +62,12 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         link = new LinkLayer(
                 LinkLayer.Role.CONTROLLING, outstation.getLinkParameters(), this::sendFrame, clockOriginNs);
         transfer = new DataTransfer(this, driver, loop, this::toStationClockMs);
+        acknowledger = new EventAcknowledger(
+                link,
+                monitors,
+                context.diagnoses(),
+                task -> loop.execute(() -> runIfOpen(task)),
+                !outstation.listProxyAddresses().isEmpty());
     }
 
     @Override
@@ -76,6 +83,10 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     @Override
     protected void handleTimer(long nowNs) {
         checkCluster();
+        acknowledger.updateLimit(nowNs);
+        if (acknowledger.isBlockingStation()) {
+            transfer.restartPollTimeouts(nowNs);
+        }
         link.checkTimers(nowNs);
         if (link.isStarted()) {
             transfer.sendDueRequests(nowNs);
@@ -90,7 +101,9 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         boolean wasStarted = link.isStarted();
         byte[] asduBytes = link.receiveFrame(payload, nowNs);
         if (asduBytes != null) {
-            listener.onAsdu(asduBytes, acceptAsdu(asduBytes, nowNs));
+            boolean isOwnResponse = acceptAsdu(asduBytes, nowNs);
+            acknowledger.acceptFrame(nowNs);
+            listener.onAsdu(asduBytes, isOwnResponse);
         } else if (!wasStarted && link.isStarted()) {
             monitors.stream()
                     .filter(monitor -> isInModel(monitor, clusterAtOpen))

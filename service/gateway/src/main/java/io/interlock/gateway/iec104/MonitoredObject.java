@@ -59,6 +59,10 @@ final class MonitoredObject {
         return rawValue;
     }
 
+    boolean hasEvent(UnconfirmedEvent event) {
+        return latestEvent.equals(event);
+    }
+
     boolean isAwaitingReply() {
         return isAwaitingReply;
     }

@@ -51,6 +51,7 @@ final class Poller {
     private @Nullable String rejection;
     private long lastResponseNs;
     private long lastCompletionNs;
+    private long timeoutStartNs;
 
     private enum Phase {
         IDLE,
@@ -102,7 +103,11 @@ final class Poller {
     }
 
     boolean isOverdue(long nowNs) {
-        return phase != Phase.IDLE && phase != Phase.READING && nowNs - schedule.getSendTimeNs() > TIMEOUT_NS;
+        return phase != Phase.IDLE && phase != Phase.READING && nowNs - timeoutStartNs > TIMEOUT_NS;
+    }
+
+    void restartTimeout(long nowNs) {
+        timeoutStartNs = nowNs;
     }
 
     boolean isResponsive(long nowNs) {
@@ -258,6 +263,7 @@ final class Poller {
             unterminatedReply.startReply(qualifier, objectsByAddress.keySet());
         }
         schedule.recordRequest(nowNs);
+        restartTimeout(nowNs);
         sender.sendAsdu(request);
     }
 

@@ -5,15 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.AlarmCode;
+import io.interlock.core.telemetry.ObjectEvent;
 import io.interlock.gateway.driver.DriverSession;
 import io.interlock.gateway.stream.GatewayAlarms;
 import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
-import io.interlock.protocol.gateway.ObjectEvent;
+import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +34,9 @@ final class StationMonitor {
     /** The gateways poll at different times, so another one may have raised the alarm after this long. */
     private static final long EARLIEST_ALARM_DELAY_NS = SECONDS.toNanos(8);
 
+    /** The default t1, after which a station closes a connection whose events the gateway has not read. */
+    private static final long MAX_GATEWAY_LAG_NS = SECONDS.toNanos(15);
+
     /** Limits the reports that a chattering contact can cause. */
     private static final long MIN_PUBLICATION_INTERVAL_NS = MILLISECONDS.toNanos(20);
 
@@ -46,8 +49,8 @@ final class StationMonitor {
     private final DiagnosisReporter reporter;
     private final Map<ObjectKey, UnconfirmedEvent> events = new LinkedHashMap<>();
 
-    /** The objects that have changed on the current connection. Another gateway's event of those may be older. */
-    private final Set<UnconfirmedEvent> changedObjects = new HashSet<>();
+    /** When each object last changed on the current connection. Another gateway's event of such an object may be older. */
+    private final Map<UnconfirmedEvent, Long> changeTimesNs = new HashMap<>();
 
     private List<ObjectEvent> publishedEvents = List.of();
     private List<ObjectEvent> otherGatewayEvents = List.of();
@@ -55,7 +58,8 @@ final class StationMonitor {
     private boolean isPublicationScheduled;
     private long nextPublicationNs;
     private List<String> alarmPoints = List.of();
-    private boolean isReceivingEvents;
+    private @Nullable StationReadings readings;
+    private boolean hasUnpolledChange;
     private @Nullable String problem;
 
     private record ObjectKey(String point, int address) {}
@@ -85,21 +89,33 @@ final class StationMonitor {
         events.values().forEach(UnconfirmedEvent::discardEvent);
     }
 
-    void recordTransferStart() {
-        isReceivingEvents = true;
+    void recordTransferStart(StationReadings connectionReadings) {
+        readings = connectionReadings;
     }
 
     void recordTransferEnd() {
-        if (isReceivingEvents) {
-            isReceivingEvents = false;
-            changedObjects.clear();
+        if (readings != null) {
+            readings = null;
+            changeTimesNs.clear();
             publishEvents();
         }
     }
 
+    /** Returns whether an event has changed a point since the last call. */
+    boolean pollChange() {
+        boolean hasChange = hasUnpolledChange;
+        hasUnpolledChange = false;
+        return hasChange;
+    }
+
+    boolean hasUnconfirmedChange() {
+        return events.values().stream().anyMatch(UnconfirmedEvent::isChange);
+    }
+
     /** Shares {@code event} before the next poll ends, because this gateway may fail by then. */
     void recordChange(UnconfirmedEvent event) {
-        changedObjects.add(event);
+        changeTimesNs.put(event, loop.getMonotonicTimeNs());
+        hasUnpolledChange = true;
         if (!isPublicationScheduled) {
             isPublicationScheduled = true;
             loop.schedule(Math.max(0, nextPublicationNs - loop.getMonotonicTimeNs()), () -> {
@@ -139,9 +155,9 @@ final class StationMonitor {
         reporter.reportProblem(station.getId(), text);
     }
 
-    private void adoptEvents(List<ObjectEvent> received) {
+    private void adoptEvents(ReplicaToGateway.UnconfirmedEvents received) {
         List<ObjectEvent> previous = otherGatewayEvents;
-        otherGatewayEvents = received.stream()
+        otherGatewayEvents = received.events().stream()
                 .filter(event -> events.containsKey(new ObjectKey(event.point(), event.address())))
                 .toList();
         // The leader retains only the latest report for gateways that connect later.
@@ -151,9 +167,15 @@ final class StationMonitor {
         for (UnconfirmedEvent event : events.values()) {
             Integer value = values.get(event);
             boolean wasReported = Objects.equals(previousValues.get(event), event.getRawValue());
-            boolean hasOwnEvent = changedObjects.contains(event) || (event.isChange() && !wasReported);
-            if (!isReceivingEvents || (!hasOwnEvent && (value != null || wasReported))) {
+            boolean hasOwnEvent =
+                    (event.isChange() && !wasReported) || mayHaveNewerEvent(event, value, received.isReplay());
+            if (readings == null
+                    ? value != null || !received.isReplay()
+                    : !hasOwnEvent && (value != null || wasReported)) {
                 event.adoptChange(value);
+                if (readings != null && value != null) {
+                    readings.applyAdoptedEvent(event);
+                }
             } else if (value == null
                     && wasReported
                     && event.getContradictionDurationNs(loop.getMonotonicTimeNs()) >= EARLIEST_ALARM_DELAY_NS) {
@@ -162,6 +184,15 @@ final class StationMonitor {
             }
         }
         updateAlarm();
+    }
+
+    /** Some stations send each event to only one of their connections, so an old change on this one proves nothing. */
+    private boolean mayHaveNewerEvent(UnconfirmedEvent event, @Nullable Integer otherValue, boolean isReplay) {
+        Long changeTimeNs = changeTimesNs.get(event);
+        return changeTimeNs != null
+                && (isReplay
+                        || (otherValue == null && !event.isAdopted())
+                        || loop.getMonotonicTimeNs() - changeTimeNs < MAX_GATEWAY_LAG_NS);
     }
 
     private Map<UnconfirmedEvent, Integer> indexValues(List<ObjectEvent> objectEvents) {

@@ -57,7 +57,7 @@ final class StationReadings {
             }
         }
         stream = streamFactory.apply(0L, createImage());
-        monitor.recordTransferStart();
+        monitor.recordTransferStart(this);
     }
 
     StationMonitor getMonitor() {
@@ -100,6 +100,13 @@ final class StationReadings {
                 .toArray();
         return () -> IntStream.range(0, counts.length)
                 .allMatch(index -> contacts.get(index).getReportCount(isClosed) != counts[index]);
+    }
+
+    /** Makes the object of {@code event} unknown now instead of at the next poll, because the other gateway may have failed. */
+    void applyAdoptedEvent(UnconfirmedEvent event) {
+        objects.stream()
+                .filter(object -> object.hasEvent(event))
+                .forEach(object -> object.applyUndatedValue(event.getRawValue()));
     }
 
     void publishPoint(int index) {

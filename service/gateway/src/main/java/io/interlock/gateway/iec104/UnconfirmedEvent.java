@@ -10,6 +10,7 @@ final class UnconfirmedEvent {
     private boolean isPresent;
     private int rawValue;
     private boolean isChange;
+    private boolean isAdopted;
     private boolean isContradicted;
     private long contradictedSinceNs;
 
@@ -35,17 +36,24 @@ final class UnconfirmedEvent {
         return isPresent && (isChange || isContradicted);
     }
 
+    /** Returns true if only another gateway has received the event. */
+    boolean isAdopted() {
+        return isAdopted;
+    }
+
     /** Takes the change that another gateway has received, or its lack of one. */
     void adoptChange(@Nullable Integer otherRawValue) {
         if (otherRawValue == null) {
             discardEvent();
         } else if (!isChange() || rawValue != otherRawValue) {
             replaceEvent(otherRawValue, true);
+            isAdopted = true;
         }
     }
 
     void replaceEvent(int newRawValue, boolean newIsChange) {
         isChange = newIsChange;
+        isAdopted = false;
         isPresent = true;
         rawValue = newRawValue;
         isContradicted = false;

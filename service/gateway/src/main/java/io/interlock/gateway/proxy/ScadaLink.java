@@ -21,7 +21,6 @@ final class ScadaLink {
     private final Deque<Entry> queued = new ArrayDeque<>();
     private final Deque<Entry> unacknowledged = new ArrayDeque<>();
     private int queuedObjectCount;
-    private long acknowledgedCount;
 
     ScadaLink(EventLoop loop, Connection connection, LinkParameters parameters, EventBuffer events) {
         this.loop = loop;
@@ -36,7 +35,7 @@ final class ScadaLink {
 
     /** Returns the number of ASDUs that the SCADA has acknowledged. */
     long getAcknowledgedCount() {
-        return acknowledgedCount;
+        return link.getAcknowledgedCount();
     }
 
     /** Processes one frame, and returns its ASDU if it has one. */
@@ -46,7 +45,6 @@ final class ScadaLink {
         byte[] asdu = link.receiveFrame(frame, loop.getMonotonicTimeNs());
         while (unacknowledged.size() > link.getUnacknowledgedCount()) {
             events.removeEntries(unacknowledged.removeFirst().sequence());
-            acknowledgedCount++;
         }
         if (!link.isStarted()) {
             queued.clear();

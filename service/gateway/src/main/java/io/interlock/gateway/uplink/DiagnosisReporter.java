@@ -2,8 +2,8 @@ package io.interlock.gateway.uplink;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.interlock.core.telemetry.ObjectEvent;
 import io.interlock.protocol.gateway.GatewayToReplica;
-import io.interlock.protocol.gateway.ObjectEvent;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +22,15 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     private final Map<String, String> problemsByStation = new TreeMap<>();
     private final Map<String, String> proxyProblemsByStation = new TreeMap<>();
     private final Map<String, GatewayToReplica.UnconfirmedEventReport> eventReportsByStation = new TreeMap<>();
-    private final Map<String, Consumer<List<ObjectEvent>>> eventListenersByStation = new ConcurrentHashMap<>();
+    private final Map<String, Consumer<ReplicaToGateway.UnconfirmedEvents>> eventListenersByStation =
+            new ConcurrentHashMap<>();
     private boolean isProblemReportScheduled;
 
     public DiagnosisReporter(LeaderChannel leader) {
         this.leader = leader;
     }
 
-    public void addEventListener(String station, Consumer<List<ObjectEvent>> listener) {
+    public void addEventListener(String station, Consumer<ReplicaToGateway.UnconfirmedEvents> listener) {
         eventListenersByStation.put(station, listener);
     }
 
@@ -51,6 +52,15 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
         });
     }
 
+    /** Runs {@code task} on another thread once the reported events of {@code station} would survive this gateway. */
+    public void runAfterCommit(String station, Runnable task) {
+        leader.getLoop().execute(() -> leader.runAfterCommit(station, task));
+    }
+
+    public boolean isLeaderless() {
+        return leader.isLeaderless();
+    }
+
     @Override
     public void onNewLeader() {
         sendProblems();
@@ -60,10 +70,12 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     @Override
     public void onMessage(ReplicaToGateway message) {
         if (message instanceof ReplicaToGateway.UnconfirmedEvents unconfirmed) {
-            eventReportsByStation.remove(unconfirmed.station());
+            if (!unconfirmed.isReplay()) {
+                eventReportsByStation.remove(unconfirmed.station());
+            }
             eventListenersByStation
                     .getOrDefault(unconfirmed.station(), events -> {})
-                    .accept(unconfirmed.events());
+                    .accept(unconfirmed);
         }
     }
 

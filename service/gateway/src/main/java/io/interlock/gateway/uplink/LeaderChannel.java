@@ -19,6 +19,12 @@ public interface LeaderChannel {
     /** Drops {@code message} if there is no leader. Call it on the event loop. */
     void sendToLeader(GatewayToReplica message);
 
+    /**
+     * Runs {@code task} once a leader has committed all that was reported before. It replaces a waiting task with the same
+     * {@code key}. Call it on the event loop.
+     */
+    void runAfterCommit(String key, Runnable task);
+
     /** Reports a connection without data transfer as a link to {@code station}. Call it on the event loop. */
     void setStandby(String station, boolean isStandby);
 

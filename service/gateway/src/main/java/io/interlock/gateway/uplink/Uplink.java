@@ -59,6 +59,7 @@ public final class Uplink implements LeaderChannel {
     private final SetupReporter setupReporter;
     private final GatewayAlarms alarms = new GatewayAlarms();
     private final BatchWindow window = new BatchWindow();
+    private final CommitBarriers barriers = new CommitBarriers();
     private final List<ReplicaConnection> replicas = new ArrayList<>();
     private final List<Cancellable> tasks = new ArrayList<>();
     private final List<Listener> listeners = new ArrayList<>();
@@ -143,6 +144,11 @@ public final class Uplink implements LeaderChannel {
     }
 
     @Override
+    public void runAfterCommit(String key, Runnable task) {
+        barriers.putBarrier(key, task);
+    }
+
+    @Override
     public void setStandby(String station, boolean isStandby) {
         streams.setStandby(station, isStandby);
     }
@@ -170,6 +176,7 @@ public final class Uplink implements LeaderChannel {
             case BatchCommitted committed -> {
                 window.removeCommitted(committed.batchId());
                 setupReporter.handleCommit(committed.batchId());
+                barriers.handleCommit(committed.batchId());
                 lastProgressNs = loop.getMonotonicTimeNs();
             }
             case SnapshotRequest request -> request.stations().forEach(streams::requestSnapshot);
@@ -234,6 +241,7 @@ public final class Uplink implements LeaderChannel {
                 station -> cluster.stations().containsKey(station) && !changedStations.contains(station));
         setupReporter.sendSetups(target.connection, target.heartbeat.incarnation(), window.getNextBatchId());
         alarms.requestReport();
+        barriers.unassignBatches();
         streams.resendLinksAndWatermarks();
         sendBatch(target, List.of(), true, streams.drainChangedLinks());
         uncommitted.forEach(reports -> sendBatch(target, reports, false, List.of()));
@@ -244,6 +252,7 @@ public final class Uplink implements LeaderChannel {
         if (leader != null
                 && !leader.isAwaitingCatalog
                 && (streams.hasUrgentReports()
+                        || barriers.hasUnassignedBarrier()
                         || loop.getMonotonicTimeNs() - lastFlushNs >= WATERMARK_BATCH_INTERVAL_NS)) {
             flushStreams(leader);
         }
@@ -259,10 +268,14 @@ public final class Uplink implements LeaderChannel {
         while (hasMore && !window.isFull()) {
             List<StationReport> reports = streams.drainReports(cluster, target.clock, MAX_BATCH_ITEMS);
             List<LinkState> links = streams.drainChangedLinks();
-            if (!reports.isEmpty() || !links.isEmpty()) {
+            hasMore = BatchWindow.countItems(reports) >= MAX_BATCH_ITEMS;
+            boolean hasBarrier = !hasMore && barriers.hasUnassignedBarrier();
+            if (hasBarrier) {
+                barriers.assignBatch(window.getNextBatchId());
+            }
+            if (hasBarrier || !reports.isEmpty() || !links.isEmpty()) {
                 sendBatch(target, reports, false, links);
             }
-            hasMore = BatchWindow.countItems(reports) >= MAX_BATCH_ITEMS;
         }
     }
 

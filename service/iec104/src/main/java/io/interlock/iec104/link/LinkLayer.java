@@ -36,11 +36,13 @@ public final class LinkLayer {
     private final Consumer<byte[]> frameSender;
     private final Deque<byte[]> queuedAsdus = new ArrayDeque<>();
     private final Deque<Long> unacknowledgedSendTimesNs = new ArrayDeque<>();
+    private final Deque<Long> unacknowledgedReceiveTimesNs = new ArrayDeque<>();
     private TransferState state = TransferState.STOPPED;
     private int sendSequence;
     private int receiveSequence;
-    private int unacknowledgedReceiveCount;
-    private long firstUnacknowledgedReceiveNs;
+    private long receivedCount;
+    private long acknowledgedCount;
+    private long acknowledgementLimit = Long.MAX_VALUE;
     private long lastReceiveNs;
     private long startSentNs;
     private long testSentNs;
@@ -101,6 +103,29 @@ public final class LinkLayer {
         return unacknowledgedSendTimesNs.size();
     }
 
+    /** Returns the number of transmitted I-frames that the peer has acknowledged. */
+    public long getAcknowledgedCount() {
+        return acknowledgedCount;
+    }
+
+    /** Returns the number of I-frames that were received on this connection. */
+    public long getReceivedCount() {
+        return receivedCount;
+    }
+
+    /** Returns true if w received I-frames are unacknowledged, so that the peer's window may be about to close. */
+    public boolean isAcknowledgementDue() {
+        return unacknowledgedReceiveTimesNs.size() >= parameters.w();
+    }
+
+    /** Acknowledges only the first {@code frameCount} I-frames of the connection, and later ones when their t2 expires. */
+    public void limitAcknowledgement(long frameCount) {
+        acknowledgementLimit = frameCount;
+        if (isAcknowledgementDue()) {
+            sendAcknowledgement();
+        }
+    }
+
     /** Transmits {@code asdu}, or queues it until the window opens. */
     public void sendAsdu(byte[] asdu, long nowNs) {
         if (queuedAsdus.size() >= MAX_QUEUED_ASDUS) {
@@ -132,7 +157,7 @@ public final class LinkLayer {
         } else if (secondWord != 0 || !acceptControlFunction(firstWord)) {
             throw createControlFieldError(frame);
         }
-        if (unacknowledgedReceiveCount >= parameters.w()) {
+        if (isAcknowledgementDue()) {
             sendAcknowledgement();
         }
         if (state == TransferState.STOPPING && unacknowledgedSendTimesNs.isEmpty()) {
@@ -157,8 +182,14 @@ public final class LinkLayer {
             testSentNs = nowNs;
             sendControlFrame(TESTFR_ACT);
         }
-        if (nowNs - firstUnacknowledgedReceiveNs >= SECONDS.toNanos(parameters.t2Seconds())) {
-            sendAcknowledgement();
+        boolean isT2Expired = false;
+        while (!unacknowledgedReceiveTimesNs.isEmpty()
+                && nowNs - unacknowledgedReceiveTimesNs.getFirst() >= SECONDS.toNanos(parameters.t2Seconds())) {
+            unacknowledgedReceiveTimesNs.removeFirst();
+            isT2Expired = true;
+        }
+        if (isT2Expired) {
+            frameSender.accept(createFrame(S_FRAME, advanceAcknowledgement() << 1, 0));
         }
     }
 
@@ -183,9 +214,8 @@ public final class LinkLayer {
                     "the send sequence number is " + sequence + ", expected " + receiveSequence);
         }
         receiveSequence = (receiveSequence + 1) & SEQUENCE_MASK;
-        if (unacknowledgedReceiveCount++ == 0) {
-            firstUnacknowledgedReceiveNs = nowNs;
-        }
+        receivedCount++;
+        unacknowledgedReceiveTimesNs.add(nowNs);
     }
 
     private void acceptAcknowledgement(int sequence, long nowNs) {
@@ -200,6 +230,7 @@ public final class LinkLayer {
         }
         while (unacknowledgedSendTimesNs.size() > remainingCount) {
             unacknowledgedSendTimesNs.removeFirst();
+            acknowledgedCount++;
         }
         sendQueuedAsdus(nowNs);
     }
@@ -228,20 +259,31 @@ public final class LinkLayer {
     private void sendQueuedAsdus(long nowNs) {
         while (isWindowOpen() && !queuedAsdus.isEmpty()) {
             byte[] asdu = queuedAsdus.removeFirst();
-            byte[] frame = createFrame(sendSequence << 1, receiveSequence << 1, asdu.length);
+            byte[] frame = createFrame(sendSequence << 1, advanceAcknowledgement() << 1, asdu.length);
             System.arraycopy(asdu, 0, frame, CONTROL_BYTES, asdu.length);
             sendSequence = (sendSequence + 1) & SEQUENCE_MASK;
             unacknowledgedSendTimesNs.add(nowNs);
-            unacknowledgedReceiveCount = 0;
             frameSender.accept(frame);
         }
     }
 
     private void sendAcknowledgement() {
-        if (unacknowledgedReceiveCount > 0) {
-            unacknowledgedReceiveCount = 0;
-            frameSender.accept(createFrame(S_FRAME, receiveSequence << 1, 0));
+        if (canAcknowledgeFrame()) {
+            frameSender.accept(createFrame(S_FRAME, advanceAcknowledgement() << 1, 0));
         }
+    }
+
+    private boolean canAcknowledgeFrame() {
+        return !unacknowledgedReceiveTimesNs.isEmpty()
+                && receivedCount - unacknowledgedReceiveTimesNs.size() < acknowledgementLimit;
+    }
+
+    /** Marks the I-frames up to the limit as acknowledged, and returns the receive sequence number that says so. */
+    private int advanceAcknowledgement() {
+        while (canAcknowledgeFrame()) {
+            unacknowledgedReceiveTimesNs.removeFirst();
+        }
+        return (receiveSequence - unacknowledgedReceiveTimesNs.size()) & SEQUENCE_MASK;
     }
 
     private void sendControlFrame(int function) {

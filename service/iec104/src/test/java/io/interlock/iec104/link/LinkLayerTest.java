@@ -81,6 +81,20 @@ class LinkLayerTest {
     }
 
     @Test
+    void acknowledgesFramesBeyondTheLimitOnlyWhenTheirOwnT2Expires() {
+        link.limitAcknowledgement(2);
+        for (int sequence = 0; sequence < 9; sequence++) {
+            link.receiveFrame(new byte[] {(byte) (sequence << 1), 0, 0, 0, 1}, SECONDS.toNanos(sequence));
+        }
+        link.sendAsdu(new byte[1], SECONDS.toNanos(9));
+        link.checkTimers(SECONDS.toNanos(11));
+        assertThat(sentFrames).containsExactly("01000400", "0000040000");
+
+        link.checkTimers(SECONDS.toNanos(12));
+        assertThat(sentFrames).endsWith("01000600");
+    }
+
+    @Test
     void failsIfAFrameIsNotAcknowledgedWithinT1() {
         link.sendAsdu(new byte[1], 0);
         link.checkTimers(SECONDS.toNanos(14));

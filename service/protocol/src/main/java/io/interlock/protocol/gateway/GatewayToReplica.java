@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.format.SinceLevel;
+import io.interlock.core.telemetry.ObjectEvent;
 import io.interlock.core.telemetry.RelayedCommand;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.StationSetup;

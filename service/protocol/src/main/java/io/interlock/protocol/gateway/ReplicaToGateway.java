@@ -9,6 +9,7 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.telemetry.ObjectEvent;
 import io.interlock.core.telemetry.OperatingTimes;
 import java.util.Comparator;
 import java.util.List;
@@ -111,7 +112,14 @@ public sealed interface ReplicaToGateway {
             @Nullable PermitState permitState,
             @Nullable String rejection) implements ReplicaToGateway {}
 
-    /** The latest {@link GatewayToReplica.UnconfirmedEventReport} of another gateway, or of this one before a restart. */
+    /**
+     * The latest {@link GatewayToReplica.UnconfirmedEventReport} of a station.
+     *
+     * @param isReplay false if another gateway has just sent it; true if it has any age, and may be the receiver's own
+     */
     @SinceLevel(2)
-    record UnconfirmedEvents(String station, List<ObjectEvent> events) implements ReplicaToGateway {}
+    record UnconfirmedEvents(
+            String station,
+            List<ObjectEvent> events,
+            @SinceLevel(value = 3, omittable = true) boolean isReplay) implements ReplicaToGateway {}
 }

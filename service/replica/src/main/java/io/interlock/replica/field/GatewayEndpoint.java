@@ -183,12 +183,10 @@ public final class GatewayEndpoint implements CommitListener {
     private void handleLeaderMessage(
             Leadership leader, GatewaySession session, GatewayToReplica message, int frameBytes) {
         String gateway = session.getGatewayId();
+        leader.diagnoses().replayUnconfirmedEvents(session);
         switch (message) {
             case GatewayToReplica.KeepAlive ignored -> {}
-            case GatewayToReplica.CatalogRequest ignored -> {
-                leader.diagnoses().sendUnconfirmedEvents(session);
-                sendCatalog(leader.catalog(), session);
-            }
+            case GatewayToReplica.CatalogRequest ignored -> sendCatalog(leader.catalog(), session);
             case GatewayToReplica.LinkProblemReport report ->
                 leader.diagnoses().logProblems(session.getGatewayId(), report.problemsByStation());
             case GatewayToReplica.UnconfirmedEventReport report ->
@@ -339,6 +337,7 @@ public final class GatewayEndpoint implements CommitListener {
     private void checkSessions() {
         heartbeatsWithoutContact++;
         if (leadership != null) {
+            leadership.diagnoses().logPersistentEvents();
             leadership.activeGateways().updateSelections();
             if (!leadership.activeGateways().isAwaitingGateways()) {
                 leadership.proxyRequests().cancelAbandonedSelections();

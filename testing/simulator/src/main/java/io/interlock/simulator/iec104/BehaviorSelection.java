@@ -33,14 +33,16 @@ public record BehaviorSelection(List<String> items) {
         items.forEach(item -> parseName(item, 0));
     }
 
-    /** Returns at most one behavior of commands and one other. Successive indices cover every such pair. */
+    /** Returns at most one behavior of commands and one other variant. Successive indices cover every such pair. */
     public static Set<OutstationBehavior> mixBehaviors(int index) {
         Set<OutstationBehavior> behaviors = EnumSet.noneOf(OutstationBehavior.class);
-        Set<OutstationBehavior> otherBehaviors = EnumSet.complementOf(COMMAND_BEHAVIORS);
-        // These points matter only on a slow link, where each general interrogation of a SCADA then takes 7 s.
-        otherBehaviors.remove(OutstationBehavior.UNLISTED_POINTS);
-        for (Set<OutstationBehavior> group : List.of(COMMAND_BEHAVIORS, otherBehaviors)) {
+        for (Set<OutstationBehavior> group : List.of(COMMAND_BEHAVIORS, EnumSet.complementOf(COMMAND_BEHAVIORS))) {
             group.stream().skip(index % (group.size() + 1)).findFirst().ifPresent(behaviors::add);
+        }
+        if (behaviors.contains(OutstationBehavior.UNLISTED_POINTS)) {
+            // These points matter only on a slow link, where a SCADA's interrogation then delays commands and their
+            // results.
+            behaviors.addAll(List.of(OutstationBehavior.SLOW_LINK, OutstationBehavior.HIDDEN_TRAVEL));
         }
         return behaviors;
     }

@@ -13,11 +13,7 @@ import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.Identity;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * queued events, and a full event queue overwrites its oldest entry. Only an overflow point tells the gateway of that.
  */
 final class GatewayConnection implements ConnectionHandler {
-    private static final int MAX_QUEUED_EVENT_ASDUS = 100;
-    private static final long CACHE_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(700);
     private static final long REPLY_BATCH_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(800);
     private static final int BUSY_POLL_PERIOD = 3;
 
@@ -35,20 +29,27 @@ final class GatewayConnection implements ConnectionHandler {
     private final Iec104StationDriver driver;
     private final ProcessImage image;
     private final CommandResponder commands;
-    private final Map<Integer, CachedValue> cache = new HashMap<>();
+    private final ReplyCache cache;
     private final LinkLayer link;
-    private final Deque<byte[]> eventQueue = new ArrayDeque<>();
+    private final EventQueue events;
     private @Nullable ImpairedConnection connection;
     private Cancellable timer = () -> {};
     private String gatewayId = "";
+    private long sentAsduCount;
     private long interrogationCount;
     private long pollRequestCount;
     private boolean isOverflowSignaled;
     private boolean isActive;
 
-    private record CachedValue(int value, long expiryNs) {}
-
-    GatewayConnection(Station station, Iec104StationDriver driver, ProcessImage image, CommandResponder commands) {
+    GatewayConnection(
+            Station station,
+            Iec104StationDriver driver,
+            ProcessImage image,
+            CommandResponder commands,
+            EventQueue events,
+            ReplyCache cache) {
+        this.events = events;
+        this.cache = cache;
         this.image = image;
         this.station = station;
         this.driver = driver;
@@ -84,6 +85,9 @@ final class GatewayConnection implements ConnectionHandler {
         }
         boolean wasStarted = link.isStarted();
         byte[] asduBytes = link.receiveFrame(payload, getTimeNs());
+        if (isActive) {
+            events.acknowledgeFrames(link.getAcknowledgedCount());
+        }
         if (link.isStarted() != wasStarted) {
             changeTransferState();
         }
@@ -104,6 +108,7 @@ final class GatewayConnection implements ConnectionHandler {
         }
         connection = null;
         timer.cancel();
+        deactivate();
         driver.removeConnection(this);
     }
 
@@ -113,53 +118,54 @@ final class GatewayConnection implements ConnectionHandler {
 
     /** Stops data transfer without telling the peer. */
     void deactivate() {
+        if (isActive) {
+            events.requeueUnacknowledgedEvents();
+        }
         isActive = false;
-        eventQueue.clear();
         commands.cancelSelection(this);
     }
 
     void cacheValue(int pointIndex, int value) {
-        cache.merge(
-                pointIndex,
-                new CachedValue(value, getTimeNs() + CACHE_LIFETIME_NS),
-                (cached, latest) -> cached.expiryNs() > getTimeNs() ? cached : latest);
+        cache.cacheValue(pointIndex, value, getTimeNs());
     }
 
     private void changeTransferState() {
         deactivate();
         if (link.isStarted()) {
-            isActive = true;
-            cache.clear();
             driver.activateConnection(this);
-            // No events were kept for this connection while it was stopped.
-            sendOverflowEvents();
-        }
-    }
-
-    void queueEvents(List<byte[]> events) {
-        if (!isActive) {
-            return;
-        }
-        for (byte[] event : events) {
-            if (eventQueue.size() == MAX_QUEUED_EVENT_ASDUS) {
-                eventQueue.removeFirst();
-                signalOverflow();
+            isActive = true;
+            isOverflowSignaled = false;
+            if (!driver.hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
+                // No events were kept for this connection while it was stopped.
+                events.discardEvents();
             }
-            eventQueue.add(event);
             sendQueuedEvents();
+            if (isOverflowSignaled) {
+                cache.clearValues();
+                events.resetLoss();
+                isOverflowSignaled = false;
+            }
         }
     }
 
-    /** One signal covers all losses up to the next interrogation reply, before which the gateway trusts no reading. */
-    private void signalOverflow() {
-        if (!isOverflowSignaled) {
+    boolean isActive() {
+        return isActive;
+    }
+
+    void queueEvent(byte[] asdu) {
+        events.addEvent(asdu);
+        sendQueuedEvents();
+    }
+
+    /** One overflow signal covers all losses up to the next interrogation reply, before which the gateway trusts no reading. */
+    private void sendQueuedEvents() {
+        if (isActive && events.hasLostEvents() && !isOverflowSignaled) {
             isOverflowSignaled = true;
-            sendOverflowEvents();
+            image.createOverflowEvents(driver.createTimeTag()).forEach(this::sendAsdu);
         }
-    }
-
-    private void sendOverflowEvents() {
-        image.createOverflowEvents(driver.createTimeTag()).forEach(this::sendAsdu);
+        while (isActive && link.isWindowOpen() && events.hasUnsentEvent()) {
+            sendAsdu(events.takeEvent(sentAsduCount));
+        }
     }
 
     void sendReply(Asdu request, int cause, boolean isNegative) {
@@ -216,9 +222,13 @@ final class GatewayConnection implements ConnectionHandler {
             sendReply(request, Cause.ACTIVATION_CONFIRMATION, false);
         }
         // A stale value that no event has contradicted is undetectable, so a reply that overtakes events is current.
-        cache.values()
-                .removeIf(cached -> cached.expiryNs() <= getTimeNs() || !eventQueue.isEmpty() || isOverflowSignaled);
-        isOverflowSignaled = false;
+        if (events.hasUnsentEvent() || events.hasLostEvents()) {
+            cache.clearValues();
+        }
+        if (isActive) {
+            events.resetLoss();
+            isOverflowSignaled = false;
+        }
         image.createInterrogationReply(
                         request.commonAddress(), request.objects().getFirst().value(), this::getReplyValue)
                 .forEach(this::sendAsdu);
@@ -233,17 +243,11 @@ final class GatewayConnection implements ConnectionHandler {
     }
 
     private int getReplyValue(int pointIndex) {
-        CachedValue cached = cache.get(pointIndex);
-        return cached == null ? image.getValue(pointIndex) : cached.value();
-    }
-
-    private void sendQueuedEvents() {
-        while (link.isWindowOpen() && !eventQueue.isEmpty()) {
-            sendAsdu(eventQueue.removeFirst());
-        }
+        return cache.getValue(pointIndex, image.getValue(pointIndex), getTimeNs());
     }
 
     private void sendAsdu(byte[] asdu) {
+        sentAsduCount++;
         closeOnLinkError(() -> link.sendAsdu(asdu, getTimeNs()));
     }
 

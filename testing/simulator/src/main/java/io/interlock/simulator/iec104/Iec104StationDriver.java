@@ -1,6 +1,7 @@
 package io.interlock.simulator.iec104;
 
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.iec104.asdu.Cause;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Iec104StationDriver implements ProtocolDriver {
     private static final long MAX_HIDDEN_TRAVEL_NS = SECONDS.toNanos(15);
 
+    private static final long CONNECTION_CACHE_LIFETIME_NS = MILLISECONDS.toNanos(700);
+    private static final long STATION_CACHE_LIFETIME_NS = SECONDS.toNanos(5);
+
     private final Station station;
     private final InstantSource wallClock;
     private final Set<OutstationBehavior> behaviors;
@@ -32,6 +36,8 @@ public final class Iec104StationDriver implements ProtocolDriver {
     private final SerialLine inboundLine;
     private final SerialLine outboundLine;
     private final AsduPacker queuedEvents = new AsduPacker();
+    private final EventQueue stationEvents = new EventQueue();
+    private final ReplyCache stationCache = new ReplyCache(STATION_CACHE_LIFETIME_NS);
     private final List<GatewayConnection> connections = new ArrayList<>();
     private final Map<Integer, Cancellable> hiddenTravelTimers = new HashMap<>();
     private final Cancellable listener;
@@ -51,11 +57,21 @@ public final class Iec104StationDriver implements ProtocolDriver {
         commands = new CommandResponder(station, addresses, behaviors, wallClock);
         inboundLine = new SerialLine(station.getLoop(), station.getPoints().size());
         outboundLine = new SerialLine(station.getLoop(), station.getPoints().size());
+        // The events from before a restart are lost.
+        stationEvents.discardEvents();
         listener = network.listen(
                 station.getLoop(),
                 listenAddress,
                 LinkLayer.FRAMING,
-                () -> new GatewayConnection(station, this, image, commands));
+                () -> hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)
+                        ? new GatewayConnection(station, this, image, commands, stationEvents, stationCache)
+                        : new GatewayConnection(
+                                station,
+                                this,
+                                image,
+                                commands,
+                                new EventQueue(),
+                                new ReplyCache(CONNECTION_CACHE_LIFETIME_NS)));
     }
 
     @Override
@@ -83,7 +99,12 @@ public final class Iec104StationDriver implements ProtocolDriver {
     @Override
     public boolean flushUpdates() {
         List<byte[]> events = queuedEvents.drainAsdus(Cause.SPONTANEOUS);
-        connections.forEach(connection -> connection.queueEvents(events));
+        List<GatewayConnection> activeConnections =
+                connections.stream().filter(GatewayConnection::isActive).toList();
+        activeConnections.forEach(connection -> events.forEach(connection::queueEvent));
+        if (activeConnections.isEmpty() && hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
+            events.forEach(stationEvents::addEvent);
+        }
         return !connections.isEmpty();
     }
 
@@ -122,7 +143,8 @@ public final class Iec104StationDriver implements ProtocolDriver {
     }
 
     void activateConnection(GatewayConnection started) {
-        if (hasBehavior(OutstationBehavior.SINGLE_ACTIVE_CONNECTION)) {
+        if (hasBehavior(OutstationBehavior.SINGLE_ACTIVE_CONNECTION)
+                || hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
             connections.stream().filter(other -> !other.equals(started)).forEach(GatewayConnection::deactivate);
         }
     }
@@ -134,7 +156,6 @@ public final class Iec104StationDriver implements ProtocolDriver {
 
     void removeConnection(GatewayConnection connection) {
         connections.remove(connection);
-        commands.cancelSelection(connection);
     }
 
     long createTimeTag() {
@@ -147,7 +168,9 @@ public final class Iec104StationDriver implements ProtocolDriver {
         if (isNoise && hasBehavior(OutstationBehavior.SLOW_LINK)) {
             return;
         }
-        if (!isNoise && hasBehavior(OutstationBehavior.CACHED_REPLIES)) {
+        if (!isNoise && hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
+            stationCache.cacheValue(pointIndex, previousValue, station.getLoop().getMonotonicTimeNs());
+        } else if (!isNoise && hasBehavior(OutstationBehavior.CACHED_REPLIES)) {
             connections.forEach(connection -> connection.cacheValue(pointIndex, previousValue));
         }
         image.setValue(pointIndex, value);

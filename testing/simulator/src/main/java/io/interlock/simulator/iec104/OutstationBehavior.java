@@ -20,6 +20,11 @@ public enum OutstationBehavior {
     HIDDEN_TRAVEL,
     /** Replies with the previous value for 700 ms after an event. */
     CACHED_REPLIES,
+    /**
+     * Has one active connection, one event queue and one cache, which replies with the previous value for 5 s after an
+     * event. The next connection gets the unacknowledged events again.
+     */
+    STATION_WIDE_CACHE,
     /** Ignores every fourth select. */
     IGNORED_SELECTS,
     /** STARTDT stops data transfer on every other connection, which is closed when it sends its next I-frame. */
@@ -91,7 +96,7 @@ public enum OutstationBehavior {
 
     private Map<String, Object> getRequiredSettings() {
         return switch (this) {
-            case SINGLE_ACTIVE_CONNECTION -> Map.of("singleActiveConnection", true);
+            case SINGLE_ACTIVE_CONNECTION, STATION_WIDE_CACHE -> Map.of("singleActiveConnection", true);
             case UNTAGGED_COMMANDS -> Map.of("commandTimeTags", false);
             case DIRECT_EXECUTE -> Map.of("directExecute", true);
             case PULSE_QUALIFIER -> Map.of("commandQualifier", 1);

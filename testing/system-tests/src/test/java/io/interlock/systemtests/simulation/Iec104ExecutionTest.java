@@ -9,10 +9,12 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.simulator.ControlMessages;
+import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.simulator.iec104.OutstationBehavior;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Station A of the simulated cluster imitates real IEC 104 outstations. */
 class Iec104ExecutionTest {
@@ -46,6 +49,38 @@ class Iec104ExecutionTest {
 
         assertThat(getState(permit)).isEqualTo(PermitState.COMPLETED);
         assertThat(getLink().problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gatewayIsolation", "standbyIsolation", "totalPowerCut"})
+    void neverBelievesTheCacheAfterTheOnlyReceiverOfAnEventIsKilled(String fault) {
+        startCluster(OutstationBehavior.STATION_WIDE_CACHE);
+        String receiver = getLink().activeGateway();
+        String standby = receiver.equals("g1") ? "g2" : "g1";
+        if (fault.equals("gatewayIsolation")) {
+            cluster.group.getReplicas().forEach(replica -> cluster.world.partition(receiver, replica.getId()));
+        } else if (fault.equals("standbyIsolation")) {
+            cluster.group.getReplicas().forEach(replica -> cluster.world.partition(standby, replica.getId()));
+        }
+        cluster.moveDevice("A.Q8", ControlMessages.Indication.CLOSED);
+        cluster.runForMs(1_100);
+
+        cluster.getGatewayProcess(receiver).kill();
+        if (fault.equals("totalPowerCut")) {
+            cluster.getGatewayProcess(standby).kill();
+            cluster.group.getReplicas().forEach(SimulatedReplica::cutPower);
+            cluster.group.getReplicas().forEach(SimulatedReplica::start);
+            cluster.startGateway(standby);
+        }
+        cluster.world.heal();
+        cluster.group.waitUntil(
+                "a takeover", () -> standby.equals(getLink().activeGateway()) && cluster.hasFreshLeader());
+
+        assertThat(cluster.log.getState().getPointStatus("A.Q8").reading()).isEqualTo(Reading.UNCONFIRMED);
+        cluster.runForMs(5_000);
+        assertThat(cluster.log.getState().getPointStatus("A.Q8").reading()).isEqualTo(Reading.CLOSED);
+        assertThat(cluster.log.getState().getSupervision().listUnconfirmedEvidence())
+                .isEmpty();
     }
 
     @Test

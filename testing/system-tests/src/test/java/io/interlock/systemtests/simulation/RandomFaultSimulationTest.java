@@ -49,10 +49,10 @@ class RandomFaultSimulationTest {
         runSeeds(SEED_COUNT, seed -> Iec104Field.NONE);
     }
 
-    /** 63 seeds cover every pair of behaviors once. */
+    /** 72 seeds cover every pair of behaviors once. */
     @Test
     void keepsEveryPromiseWithDeviatingOutstations(@TempDir Path directory) {
-        runSeeds(Integer.getInteger("simulation.seedCount", 63), seed -> Iec104Field.createMixed(seed, directory));
+        runSeeds(Integer.getInteger("simulation.seedCount", 72), seed -> Iec104Field.createMixed(seed, directory));
     }
 
     private static void runSeeds(int seedCount, LongFunction<Iec104Field> fieldFactory) {

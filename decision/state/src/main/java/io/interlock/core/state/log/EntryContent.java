@@ -11,6 +11,7 @@ import io.interlock.core.api.User;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.telemetry.ObjectEvent;
 import io.interlock.core.telemetry.RelayedCommand;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.StationSetup;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = EntryContent.AlarmChanges.class, name = "alarmChanges"),
     @JsonSubTypes.Type(value = EntryContent.Setups.class, name = "setups"),
     @JsonSubTypes.Type(value = EntryContent.Relay.class, name = "relay"),
+    @JsonSubTypes.Type(value = EntryContent.UnconfirmedEvents.class, name = "unconfirmedEvents"),
     @JsonSubTypes.Type(value = EntryContent.Findings.class, name = "findings"),
     @JsonSubTypes.Type(value = EntryContent.Observations.class, name = "observations"),
     @JsonSubTypes.Type(value = EntryContent.InitialSettings.class, name = "initialSettings"),
@@ -97,6 +99,10 @@ public sealed interface EntryContent {
     /** A command that {@code gateway} relayed. */
     @SinceLevel(2)
     record Relay(String gateway, RelayedCommand command) implements EntryContent {}
+
+    /** Replaces the events of an IEC 104 station that no poll confirms. */
+    @SinceLevel(3)
+    record UnconfirmedEvents(String station, List<ObjectEvent> events) implements EntryContent {}
 
     /** The findings of a scan that differ from the previous ones, and the alarms that follow. */
     @SinceLevel(2)

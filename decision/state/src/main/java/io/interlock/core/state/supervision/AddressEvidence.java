@@ -1,6 +1,8 @@
 package io.interlock.core.state.supervision;
 
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.Action;
+import io.interlock.core.telemetry.ObjectEvent;
 import io.interlock.core.telemetry.StationSetup;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param setups by gateway
  * @param attestations by point id
+ * @param unconfirmedEvents the events that no poll confirms, which must outlive all gateways
  */
 public record AddressEvidence(
         String station,
         Map<String, StationSetup> setups,
         Map<String, Attestation> attestations,
-        List<Suspicion> suspicions) {
+        List<Suspicion> suspicions,
+        @SinceLevel(3) List<ObjectEvent> unconfirmedEvents) {
     /** The evidence for the row with {@code rowHash}. */
     public record Attestation(long rowHash, boolean verified, List<String> signedBy) {}
 
@@ -39,14 +43,14 @@ public record AddressEvidence(
         newSetups.compute(gateway, (key, value) -> setup);
         Map<String, Attestation> remaining = new TreeMap<>(attestations);
         remaining.entrySet().removeIf(entry -> hasRow(previous, entry) && !hasRow(setup, entry));
-        return new AddressEvidence(station, newSetups, remaining, suspicions);
+        return new AddressEvidence(station, newSetups, remaining, suspicions, unconfirmedEvents);
     }
 
     /** Stores {@code added}. A point that it verifies is no longer suspected. */
     AddressEvidence withAttestations(Map<String, Attestation> added) {
         Map<String, Attestation> all = new TreeMap<>(attestations);
         all.putAll(added);
-        return new AddressEvidence(station, setups, all, suspicions).withoutSuspicions(suspicion -> {
+        return new AddressEvidence(station, setups, all, suspicions, unconfirmedEvents).withoutSuspicions(suspicion -> {
             Attestation attestation = added.get(suspicion.point());
             return attestation != null && attestation.verified();
         });
@@ -61,7 +65,8 @@ public record AddressEvidence(
                 station,
                 setups,
                 remaining,
-                Stream.concat(suspicions.stream(), Stream.of(suspicion)).toList());
+                Stream.concat(suspicions.stream(), Stream.of(suspicion)).toList(),
+                unconfirmedEvents);
     }
 
     AddressEvidence withoutSuspicions(Predicate<Suspicion> filter) {
@@ -69,7 +74,12 @@ public record AddressEvidence(
                 station,
                 setups,
                 attestations,
-                suspicions.stream().filter(filter.negate()).toList());
+                suspicions.stream().filter(filter.negate()).toList(),
+                unconfirmedEvents);
+    }
+
+    AddressEvidence withUnconfirmedEvents(List<ObjectEvent> events) {
+        return new AddressEvidence(station, setups, attestations, suspicions, events);
     }
 
     private static boolean hasRow(@Nullable StationSetup setup, Map.Entry<String, Attestation> attested) {

@@ -133,7 +133,7 @@ public final class Supervision {
 
     public AddressEvidence getEvidence(String station) {
         return requireNonNullElse(
-                evidence.findValue(station), new AddressEvidence(station, Map.of(), Map.of(), List.of()));
+                evidence.findValue(station), new AddressEvidence(station, Map.of(), Map.of(), List.of(), List.of()));
     }
 
     /** Returns the stations for which {@code gateway} has declared a setup. */
@@ -173,6 +173,17 @@ public final class Supervision {
 
     public void storeFindings(List<StationFindings> changed) {
         changed.forEach(value -> findings.setValue(value.station(), value));
+    }
+
+    /** Returns the evidence of the stations that have unconfirmed events. */
+    public List<AddressEvidence> listUnconfirmedEvidence() {
+        return evidence.getValues().stream()
+                .filter(value -> !value.unconfirmedEvents().isEmpty())
+                .toList();
+    }
+
+    public void storeUnconfirmedEvents(EntryContent.UnconfirmedEvents content) {
+        evidence.setValue(content.station(), getEvidence(content.station()).withUnconfirmedEvents(content.events()));
     }
 
     public void applySetups(EntryContent.Setups content, NetworkTables tables, Transaction transaction) {

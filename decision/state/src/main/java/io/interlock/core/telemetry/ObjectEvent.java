@@ -1,4 +1,4 @@
-package io.interlock.protocol.gateway;
+package io.interlock.core.telemetry;
 
 /**
  * An event of the IEC 104 information object at {@code address}.

@@ -1,0 +1,94 @@
+package io.interlock.gateway.iec104;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.interlock.gateway.uplink.DiagnosisReporter;
+import io.interlock.iec104.link.LinkLayer;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Withholds the acknowledgement of an event that changes a point until the cluster has it. If the gateway fails before,
+ * the station repeats the event on its next connection, whose polls may be answered from a stale cache.
+ */
+final class EventAcknowledger {
+    /** By then a poll has normally confirmed the event, or else the leader has logged it. */
+    private static final long REPORT_DELAY_NS = MILLISECONDS.toNanos(300);
+
+    private static final long NO_FRAME = Long.MAX_VALUE;
+
+    private final LinkLayer link;
+    private final List<StationMonitor> monitors;
+    private final DiagnosisReporter reporter;
+    private final Executor connectionExecutor;
+    private final boolean isProxied;
+
+    private long firstReportedFrameIndex = NO_FRAME;
+    private long firstUnreportedFrameIndex = NO_FRAME;
+    private long firstUnreportedTimeNs;
+    private boolean isAwaitingCommit;
+
+    EventAcknowledger(
+            LinkLayer link,
+            List<StationMonitor> monitors,
+            DiagnosisReporter reporter,
+            Executor connectionExecutor,
+            boolean isProxied) {
+        this.link = link;
+        this.monitors = monitors;
+        this.reporter = reporter;
+        this.connectionExecutor = connectionExecutor;
+        this.isProxied = isProxied;
+        link.limitAcknowledgement(0);
+    }
+
+    /** Call it after the monitors have processed each I-frame, and before anything is sent. */
+    void acceptFrame(long nowNs) {
+        for (StationMonitor monitor : monitors) {
+            if (monitor.pollChange() && firstUnreportedFrameIndex == NO_FRAME) {
+                firstUnreportedFrameIndex = link.getReceivedCount() - 1;
+                firstUnreportedTimeNs = nowNs;
+            }
+        }
+        updateLimit(nowNs);
+    }
+
+    /** Returns true if the station may be unable to send, because it waits for an acknowledgement. */
+    boolean isBlockingStation() {
+        return link.isAcknowledgementDue();
+    }
+
+    /** Call it several times a second. */
+    void updateLimit(long nowNs) {
+        // Without a leader, the SCADA's data would stop for t2. A change that a reply has confirmed survives in the
+        // station.
+        if (isProxied
+                && isAwaitingCommit
+                && reporter.isLeaderless()
+                && monitors.stream().noneMatch(StationMonitor::hasUnconfirmedChange)) {
+            firstReportedFrameIndex = NO_FRAME;
+            firstUnreportedFrameIndex = NO_FRAME;
+        }
+        link.limitAcknowledgement(
+                Math.min(link.getReceivedCount(), Math.min(firstReportedFrameIndex, firstUnreportedFrameIndex)));
+        if (!isAwaitingCommit
+                && firstUnreportedFrameIndex != NO_FRAME
+                && (link.isAcknowledgementDue() || nowNs - firstUnreportedTimeNs >= REPORT_DELAY_NS)) {
+            reportEvents(nowNs);
+        }
+    }
+
+    private void reportEvents(long nowNs) {
+        isAwaitingCommit = true;
+        firstReportedFrameIndex = firstUnreportedFrameIndex;
+        firstUnreportedFrameIndex = NO_FRAME;
+        monitors.forEach(StationMonitor::publishEvents);
+        reporter.runAfterCommit(
+                monitors.getFirst().getStation().getId(),
+                () -> connectionExecutor.execute(() -> {
+                    isAwaitingCommit = false;
+                    firstReportedFrameIndex = NO_FRAME;
+                    updateLimit(nowNs);
+                }));
+    }
+}
