@@ -1,14 +1,20 @@
-// The active alarms, and the movements that no command explains. The filters are in the URL.
+// The alarms that are active or unacknowledged, and the movements that no command explains. The filters are in the URL.
 
-import { encodePath, getUser, submitRequest } from "./api.js";
+import {
+  ALARM_CODES,
+  compareAlarms,
+  createAlarmState,
+  createAlarmSubjects,
+  createAlarmTime,
+  isAlarmListed,
+} from "./alarm-view.js";
+import { encodePath, getResource, getUser, submitRequest } from "./api.js";
 import { createActions, findOperatorObstacle, findStationObstacle, hasAuthority } from "./authority.js";
 import { createConfirmedButton, JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
 import {
   createBadge,
   createButton,
   createElement,
-  createLongList,
-  createStationLink,
   createTabs,
   formatConstant,
   formatTime,
@@ -21,24 +27,6 @@ import { createFilters, formatCount, listFilterValues, matchesText, STATION_COLU
 import { getStationName } from "./station-names.js";
 
 const MAX_ACKNOWLEDGED_COUNT = 1000;
-const COLLAPSED_SUBJECT_COUNT = 2;
-
-/** The codes by decreasing urgency. An acknowledgement ends an occurrence, but not a condition. */
-const ALARM_KINDS = {
-  HELD_SECTION_LIVE: "occurrence",
-  EARTHED_SECTION_LIVE: "occurrence",
-  PORTABLE_EARTH_UNSAFE: "condition",
-  WRONG_DEVICE_MOVED: "condition",
-  COMMAND_IN_DOUBT: "occurrence",
-  COMMAND_FAILED: "occurrence",
-  VOLTAGE_CONTRADICTS_TOPOLOGY: "condition",
-  REPLY_CONTRADICTS_EVENT: "condition",
-  FOREIGN_MASTER: "condition",
-  REPEATED_TRIP: "occurrence",
-  LOADS_LOST: "occurrence",
-  TRIP: "occurrence",
-};
-const ALARM_CODES = Object.keys(ALARM_KINDS);
 
 const FILTERS = [
   {
@@ -50,21 +38,13 @@ const FILTERS = [
   { name: "text", label: "Station or equipment" },
 ];
 
-function compareAlarms(first, second) {
-  return (
-    Boolean(first.acknowledgedBy) - Boolean(second.acknowledgedBy) ||
-    ALARM_CODES.indexOf(first.code) - ALARM_CODES.indexOf(second.code) ||
-    second.raisedAtWallTimeMs - first.raisedAtWallTimeMs
-  );
-}
-
 function createAlarmActions({ id, code, station, networkVersion, acknowledgedBy, attestations }) {
-  const obstacle = findStationObstacle(station);
+  const obstacle = station ? findStationObstacle(station) : findOperatorObstacle();
   const hasSigned = attestations.some(({ user }) => user === getUser().name);
   const acknowledgeAlarm = () => submitRequest("POST", encodePath`/v1/alarms/${id}/acknowledge`, { networkVersion });
   const clearAlarm = (values) =>
     submitRequest("POST", encodePath`/v1/alarms/${id}/clear`, { ...values, networkVersion });
-  const subject = `${formatConstant(code)} at ${getStationName(station)}`;
+  const subject = formatConstant(code) + (station && ` at ${getStationName(station)}`);
   return createElement(
     "div",
     { "data-version": networkVersion },
@@ -74,8 +54,7 @@ function createAlarmActions({ id, code, station, networkVersion, acknowledgedBy,
     attestations.map(({ user, justification }) =>
       createElement("p", { class: "muted" }, `Signed by ${user}: ${justification}`),
     ),
-    ALARM_KINDS[code] === "condition" &&
-      acknowledgedBy &&
+    acknowledgedBy &&
       createActions(
         obstacle ?? (hasSigned ? "A second operator must sign." : null),
         createConfirmedButton("Clear", `${subject}, signature ${attestations.length + 1} of 2`, clearAlarm, [
@@ -86,25 +65,28 @@ function createAlarmActions({ id, code, station, networkVersion, acknowledgedBy,
 }
 
 const ALARM_COLUMNS = {
-  Raised: (alarm) => createElement("time", {}, formatTime(alarm.raisedAtWallTimeMs)),
+  Priority: (alarm) => alarm.priority && createBadge(alarm.priority),
+  Raised: createAlarmTime,
   Alarm: (alarm) => createBadge(alarm.code),
-  ...STATION_COLUMN,
-  Equipment: ({ station, points, elements }) =>
-    createLongList(
-      [...points.map((point) => createStationLink(point, station, point)), ...elements],
-      COLLAPSED_SUBJECT_COUNT,
-    ),
+  State: createAlarmState,
+  Station: (alarm) => alarm.station && STATION_COLUMN.Station(alarm),
+  Equipment: createAlarmSubjects,
   Message: (alarm) => createElement("p", {}, alarm.message),
   "": createAlarmActions,
 };
 
 /** Acknowledges the alarms of each scope, which has an optional `code` and `station`, up to `networkVersion`. */
 async function acknowledgeScopes(scopes, networkVersion) {
+  const includeSystem = (await getResource("/v1/status")).formatLevel >= 3 || undefined;
   let count = 0;
   for (const scope of scopes) {
     let reply;
     do {
-      reply = await submitRequest("POST", "/v1/alarm-acknowledgements", { ...scope, networkVersion });
+      reply = await submitRequest("POST", "/v1/alarm-acknowledgements", {
+        ...scope,
+        networkVersion,
+        includeSystem,
+      });
       count += reply.alarms.length;
     } while (reply.alarms.length === MAX_ACKNOWLEDGED_COUNT);
   }
@@ -114,22 +96,29 @@ async function acknowledgeScopes(scopes, networkVersion) {
 function createActiveAlarmsPage(tabs, parameters) {
   let alarms = [];
   const actions = createElement("div");
-  const isOwn = (alarm) => hasAuthority(getUser(), alarm.station);
+  const isOwn = (alarm) => !alarm.station || hasAuthority(getUser(), alarm.station);
   const listMatching = () =>
     alarms.filter(
       (alarm) =>
         alarm.code === (parameters.get("code") || alarm.code) &&
         (!parameters.get("area") || isOwn(alarm)) &&
-        matchesText(parameters, alarm.station, getStationName(alarm.station), alarm.points, alarm.elements),
+        matchesText(
+          parameters,
+          alarm.station,
+          getStationName(alarm.station),
+          alarm.points,
+          alarm.elements,
+          Object.values(alarm.circuits),
+        ),
     );
   const listAcknowledgeable = () => listMatching().filter((alarm) => !alarm.acknowledgedBy && isOwn(alarm));
-  const table = createLiveTable("Active alarms", ALARM_COLUMNS, () => listMatching().sort(compareAlarms), { actions });
+  const table = createLiveTable("Alarms", ALARM_COLUMNS, () => listMatching().sort(compareAlarms), { actions });
 
   function confirmAcknowledgement() {
     const selected = listAcknowledgeable();
     const networkVersion = selected.reduce((highest, alarm) => Math.max(highest, alarm.networkVersion), 0);
     const scopes = parameters.get("text")
-      ? selected.map(({ code, station }) => ({ code, station }))
+      ? selected.map(({ code, station }) => ({ code, station: station || null }))
       : [{ code: parameters.get("code") || null }];
     const counts = [...Map.groupBy(selected, (alarm) => alarm.code)].map(([code, group]) =>
       createElement("p", {}, createBadge(code), ` ${group.length}`),
@@ -158,7 +147,7 @@ function createActiveAlarmsPage(tabs, parameters) {
       createFilters(FILTERS, parameters, renderAlarms),
       table.element,
     ),
-    ...followList("/v1/alarms", "alarm", renderAlarms, (alarm) => alarm.state === "ACTIVE"),
+    ...followList("/v1/alarm-summary", "alarm,system_alarm", renderAlarms, isAlarmListed),
   };
 }
 

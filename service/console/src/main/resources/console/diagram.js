@@ -81,6 +81,10 @@ export function createDiagram(geometry, onSelect) {
           "reserved",
           state.permits.some((permit) => permit.device === equipment.id),
         );
+        part.classList.toggle(
+          "tripped",
+          state.trips.some((trip) => trip.device === equipment.id),
+        );
         part.classList.toggle("out-of-service", state.sensorsOutOfService.includes(equipment.id));
       }
     }

@@ -44,6 +44,9 @@ function createReading(equipment, state) {
       createElement("p", {}, color.certainty === "POSSIBLE" ? "Possibly " : "Certainly ", createBadge(color.color))
     );
   }
+  if (state.sensorsOutOfService.includes(equipment.id)) {
+    return createElement("p", { class: "reading" }, createBadge("OUT_OF_SERVICE"), " Its reading proves nothing.");
+  }
   const reading = state.readings[equipment.id];
   const lastKnown = createLastKnownValue(state, equipment.id);
   return (

@@ -8,7 +8,7 @@ import { createButton, createElement, setChildren, updateChildren } from "./dom.
 import { isLoadBreaking, isSwitch } from "./equipment.js";
 import { createHeading, createLiveState, createTools } from "./equipment-details.js";
 import { getStationName } from "./station-names.js";
-import { createUnknownReadings, SHADOW_MODE_TEXT } from "./station-status.js";
+import { createTripList, createUnknownReadings, SHADOW_MODE_TEXT } from "./station-status.js";
 import { createSwitchHistory, loadSwitchHistory } from "./switch-history.js";
 
 const HISTORY_POLL_INTERVAL_MS = 2000;
@@ -101,7 +101,11 @@ function createSelectionView() {
 }
 
 function renderPanel() {
-  updateChildren(element, createSelectionView(), stationState && createUnknownReadings(stationState));
+  updateChildren(
+    element,
+    createSelectionView(),
+    stationState && [createTripList(stationState), createUnknownReadings(stationState)],
+  );
   const showsPreview = !flow?.decision || flow.permit?.state === "ISSUED";
   onSelectionChange({
     equipment: selected,

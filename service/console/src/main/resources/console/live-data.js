@@ -32,9 +32,9 @@ export function createPoller(load, intervalMs) {
 
 /**
  * Returns the `query` and `onEvent` of a page that shows the list at `path`. It is read once for each connection, and
- * then follows the events of `eventType`. `render` gets the items that satisfy `isListed`.
+ * then follows the events of the comma-separated `eventTypes`. `render` gets the items that satisfy `isListed`.
  */
-export function followList(path, eventType, render, isListed = () => true) {
+export function followList(path, eventTypes, render, isListed = () => true) {
   let items = new Map();
   let pendingItems = [];
   let connectionCount = 0;
@@ -59,11 +59,11 @@ export function followList(path, eventType, render, isListed = () => true) {
     render([...items.values()]);
   }, LIST_RENDER_INTERVAL_MS);
   return {
-    query: { types: eventType },
+    query: { types: eventTypes },
     onEvent(type, data) {
       if (type === "connected") {
         connectionCount++;
-      } else if (type === eventType) {
+      } else if (eventTypes.split(",").includes(type)) {
         pendingItems.push(data.resource);
       } else {
         poller.poll();

@@ -14,6 +14,6 @@ export function getStationName(station) {
 }
 
 /** Names the command of a decision, permit or override. */
-export function describeCommand({ action, device, station }) {
-  return `${action} ${device} at ${getStationName(station)}`;
+export function describeCommand({ action, synchronize, device, station }) {
+  return `${synchronize ? "SYNCHRONIZE" : action}  ${device} at ${getStationName(station)}`;
 }

@@ -1,7 +1,7 @@
 // What limits the knowledge of a station: link problems, shadow mode and unknown readings.
 
 import { createAge } from "./countdown.js";
-import { createElement, createLongList, createStationLink, formatConstant } from "./dom.js";
+import { createElement, createLongList, createStationLink, formatConstant, formatTime } from "./dom.js";
 
 const KNOWN_READINGS = ["OPEN", "CLOSED", "LIVE", "DEAD"];
 
@@ -10,6 +10,22 @@ export const SHADOW_MODE_TEXT = "Shadow mode: the SCADA's commands pass unchecke
 export function createLinkProblems({ problems }) {
   return Object.entries(problems).map(([gateway, problem]) =>
     createElement("p", { class: "note" }, `Gateway ${gateway}: ${problem}`),
+  );
+}
+
+export function createTripList({ station, trips }) {
+  const createItem = ({ device, circuit, wallTimeMs }) => [
+    createStationLink(device, station, device),
+    `${circuit && ` (${circuit})`}, ${formatTime(wallTimeMs)}`,
+  ];
+  return (
+    trips.length > 0 &&
+    createElement(
+      "section",
+      { class: "trips" },
+      createElement("h3", {}, `Tripped breakers (${trips.length})`),
+      createLongList(trips.map(createItem)),
+    )
   );
 }
 
@@ -28,7 +44,9 @@ export function createLastKnownValue(state, point) {
 }
 
 export function createUnknownReadings(state) {
-  const points = Object.keys(state.readings).filter((point) => !KNOWN_READINGS.includes(state.readings[point]));
+  const points = Object.keys(state.readings).filter(
+    (point) => !KNOWN_READINGS.includes(state.readings[point]) && !state.sensorsOutOfService.includes(point),
+  );
   const createItem = (point) => [
     createStationLink(point, state.station, point),
     " ",

@@ -54,8 +54,8 @@ function createSection(title, filters, records, describeRecord) {
 
 export function createSwitchHistory({ device, decisions, movements }) {
   return [
-    createSection("Latest commands", { device }, decisions, ({ action, user, outcome, currentPermit }) => [
-      `${action} by ${user} `,
+    createSection("Latest commands", { device }, decisions, ({ action, synchronize, user, outcome, currentPermit }) => [
+      `${synchronize ? "SYNCHRONIZE" : action} by ${user} `,
       createBadge(currentPermit?.state ?? outcome),
       currentPermit && ` ${currentPermit.detail}`,
     ]),

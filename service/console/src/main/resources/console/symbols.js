@@ -55,6 +55,7 @@ function createUprightParts(shape, angle) {
       createSvgElement("rect", { x: -8, y: -8, width: 16, height: 16, rx: 3 }),
       createSvgElement("text", {}, "?"),
     ),
+    createSvgElement("path", { class: "trip-mark", d: "M17 -19l8 14h-16z" }),
     createSvgElement("path", { class: "tag-mark", d: "M-13 -8l-5 -6h-12v12h12z" }),
   );
 }

@@ -4,7 +4,7 @@ import { encodePath, getUser, submitRequest } from "./api.js";
 import { createActions, findAdministratorObstacle, findStationObstacle } from "./authority.js";
 import { proposeChange } from "./change-dialog.js";
 import { createConfirmedButton, openDialog } from "./dialog.js";
-import { createButton, createElement, formatConstant } from "./dom.js";
+import { createButton, createElement, formatConstant, showNotification } from "./dom.js";
 import { getTagField, isSwitch } from "./equipment.js";
 
 const NOTE_FIELD = { name: "note", label: "Note", required: true };
@@ -14,8 +14,9 @@ export function getTagTarget(tag) {
   return tag.device ?? tag.line ?? tag.transformer ?? tag.node;
 }
 
-export function createTagWarning({ warning }) {
-  return warning && createElement("p", { class: "error-text" }, `Applied where earthing was refused. ${warning}`);
+export function createTagWarning({ warning, liveWarning }) {
+  const text = warning ? `Applied where earthing was refused. ${warning}` : liveWarning;
+  return text && createElement("p", { class: "error-text" }, text);
 }
 
 function openAddDialog(kind, equipment) {
@@ -26,13 +27,17 @@ function openAddDialog(kind, equipment) {
     `Add ${formatConstant(kind)} to ${isEarth && windingNode ? `winding ${windingNode} of ${name}` : name}`,
     isEarth ? [NOTE_FIELD, APPLIED_FIELD] : [NOTE_FIELD],
     "Add",
-    (values) =>
-      submitRequest("POST", "/v1/tags", {
+    async (values) => {
+      const { liveWarning } = await submitRequest("POST", "/v1/tags", {
         kind,
         note: values.note,
         alreadyApplied: "alreadyApplied" in values,
         ...target,
-      }),
+      });
+      if (liveWarning) {
+        showNotification(liveWarning, "error");
+      }
+    },
   );
 }
 

@@ -22,7 +22,7 @@ function createAccountFields(account) {
       label: "Otherwise, one station name or id on each line",
       multiline: true,
       rows: 4,
-      value: account.stations.join("\n"),
+      value: account.allStations ? "" : account.stations.join("\n"),
     },
     createCheckbox("disabled", "Disabled", account.disabled),
   ];
@@ -35,7 +35,11 @@ async function readAccount(name, values, knownStations) {
   }
   const allStations = "allStations" in values;
   const stations = new Set();
-  for (const line of allStations ? [] : values.area.split(/\r?\n/).filter((text) => text.trim())) {
+  const lines = values.area.split(/\r?\n/).filter((text) => text.trim());
+  if (allStations && lines.length > 0) {
+    throw new Error('Stations are listed while "May operate in all stations" is ticked. Untick it, or empty the list.');
+  }
+  for (const line of lines) {
     stations.add(knownStations.includes(line) ? line : (await resolveElement(["STATION"], line)).id);
   }
   return { name, roles, allStations, stations: [...stations], disabled: "disabled" in values };

@@ -209,13 +209,26 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
 
     /** A null {@code cause} matches all. */
     public MovementPage searchMovements(SwitchEventQuery query, Movement.@Nullable Cause cause) {
+        return searchMovements(query, cause, null);
+    }
+
+    /** Starts the page with {@code lastMovement}, if that matches and the archive has neither it nor a later one. */
+    public MovementPage searchMovements(
+            SwitchEventQuery query, Movement.@Nullable Cause cause, @Nullable Movement lastMovement) {
         List<Movement> page = new ArrayList<>();
+        Predicate<Movement> filter = value -> cause == null || value.cause() == cause;
+        if (lastMovement != null
+                && filter.test(lastMovement)
+                && SwitchEventIndex.MOVEMENTS.matchesScope(lastMovement, query)
+                && searchMovements(new SwitchEventQuery(null, lastMovement.device(), 1, null), null)
+                        .movements()
+                        .stream()
+                        .noneMatch(newest -> newest.equals(lastMovement)
+                                || newest.networkVersion() > lastMovement.networkVersion())) {
+            page.add(lastMovement);
+        }
         String cursor = SwitchEventIndex.MOVEMENTS.searchEvents(
-                store,
-                query,
-                value -> cause == null || value.cause() == cause,
-                version -> getEntry(version).decodeEntry(),
-                page);
+                store, query, filter, version -> getEntry(version).decodeEntry(), page);
         return new MovementPage(page, cursor);
     }
 

@@ -62,7 +62,7 @@ public enum DecisionExport {
                     decision.requestId(),
                     decision.station(),
                     decision.device(),
-                    decision.action(),
+                    decision.action().formatCommand(decision.synchronize()),
                     decision.outcome(),
                     decision.permitId(),
                     permitState,

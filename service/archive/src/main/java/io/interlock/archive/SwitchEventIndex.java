@@ -82,7 +82,7 @@ record SwitchEventIndex<T extends Resource>(
         return null;
     }
 
-    private boolean matchesScope(T value, SwitchEventQuery query) {
+    boolean matchesScope(T value, SwitchEventQuery query) {
         return (query.station() == null || query.station().equals(stationGetter.apply(value)))
                 && (query.device() == null || query.device().equals(deviceGetter.apply(value)));
     }

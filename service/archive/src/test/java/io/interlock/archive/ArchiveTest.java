@@ -9,7 +9,11 @@ import io.interlock.archive.store.MemoryStore;
 import io.interlock.archive.store.RocksDbStore;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.DecisionPage;
+import io.interlock.core.api.Event;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.MovementPage;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.model.Action;
 import io.interlock.core.testing.MutationFuzzer;
 import io.interlock.protocol.codec.Json;
 import java.io.ByteArrayInputStream;
@@ -111,6 +115,36 @@ class ArchiveTest {
         assertThat(exportDecisions(DecisionExport.JSONL))
                 .hasLineCount(12)
                 .contains("\"requestId\":\"=request0\"", "\"permitState\":\"EXPIRED\"");
+    }
+
+    @Test
+    void exportsASynchronizingCloseAsSuch() throws IOException {
+        archive.close();
+        String entry = Json.format(RUN.entries.getFirst())
+                .replace("\"OPEN\"", "\"CLOSE\"")
+                .replace("\"synchronize\" : false", "\"synchronize\" : true");
+        archive = RecordedRun.createArchive(List.of(Json.read(entry.getBytes(UTF_8), ArchiveEntry.class)));
+
+        assertThat(exportDecisions(DecisionExport.CSV)).contains("\"A.Q0\",\"SYNCHRONIZE\"");
+    }
+
+    @Test
+    void startsTheMovementsOfASwitchWithItsUnarchivedOneExactlyOnce() {
+        Movement closing = new Movement("Q", "A", Action.CLOSE, Movement.Cause.UNCOMMANDED, null, null, 5, 0, 0, 0);
+        Movement opening = new Movement("Q", "A", Action.OPEN, Movement.Cause.UNCOMMANDED, null, null, 5, 0, 0, 70);
+        Archive limited = RecordedRun.createArchive(
+                List.of(new ArchiveEntry(5, 0, null, List.of(new Event(5, 0, closing)), null)));
+
+        MovementPage first = limited.searchMovements(new SwitchEventQuery(null, "Q", 1, null), null, opening);
+        assertThat(first.movements()).containsExactly(opening);
+        assertThat(limited.searchMovements(new SwitchEventQuery(null, "Q", 1, first.nextCursor()), null)
+                        .movements())
+                .containsExactly(closing);
+
+        limited.append(List.of(new ArchiveEntry(9, 0, null, List.of(new Event(9, 0, opening)), null)));
+        assertThat(limited.searchMovements(new SwitchEventQuery(null, "Q", 10, null), null, opening)
+                        .movements())
+                .containsExactly(opening, closing);
     }
 
     @Test

@@ -36,6 +36,11 @@ public final class FieldSupervision {
         return caller.getList("/v1/alarms" + encodeQuery(filters), Alarm[].class);
     }
 
+    /** As {@link #listAlarms}, with the system alarms and the unacknowledged ones that have returned to normal. */
+    public CompletableFuture<List<Alarm>> listAlarmSummary(Map<String, String> filters) {
+        return caller.getList("/v1/alarm-summary" + encodeQuery(filters), Alarm[].class);
+    }
+
     public CompletableFuture<Alarm> acknowledgeAlarm(String alarmId) {
         return caller.sendAction(HttpMethod.POST, "/v1/alarms/" + encodeSegment(alarmId) + "/acknowledge", Alarm.class);
     }
@@ -43,7 +48,8 @@ public final class FieldSupervision {
     /** Acknowledges at most {@link Request.AcknowledgeAlarms#MAX_ALARM_COUNT} alarms. A null filter matches all. */
     public CompletableFuture<List<Alarm>> acknowledgeAlarms(
             @Nullable AlarmCode code, @Nullable String station, @Nullable Long networkVersion) {
-        Request request = new Request.AcknowledgeAlarms(createRequestId(), code, station, networkVersion);
+        Request request = new Request.AcknowledgeAlarms(
+                createRequestId(), code, station, networkVersion, /* includeSystem= */ true);
         return caller.postJson("/v1/alarm-acknowledgements", request, AlarmList.class)
                 .thenApply(AlarmList::alarms);
     }

@@ -58,8 +58,14 @@ public final class LocalCluster implements AutoCloseable {
         boolean usesOptimizingCompiler = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_OPTIMIZATION
                 && model.switches().size() >= MIN_SWITCHES_FOR_OPTIMIZATION;
         jvmOptions = usesOptimizingCompiler ? List.of() : FAST_START_OPTIONS;
-        List<Integer> iec104Ports = ports.allocatePortList(
-                Math.clamp(options.iec104StationCount, 0, model.stations().size()));
+        List<Integer> iec104Ports = StationPorts.reservePorts(
+                directory,
+                model.stations().stream()
+                        .map(ModelDefinition.Station::id)
+                        .filter(id -> !iec104.getExternalStations().contains(id))
+                        .toList(),
+                Math.clamp(options.iec104StationCount, 0, model.stations().size()),
+                ports);
         var fieldSettings = new SimulatedField.Settings(
                 options.updateRate,
                 options.stationsPerProcess,

@@ -4,31 +4,53 @@ import io.interlock.core.format.SinceLevel;
 
 /** The kind of an {@link Alarm}. */
 public enum AlarmCode {
-    REPLY_CONTRADICTS_EVENT(false),
-    FOREIGN_MASTER(false),
-    WRONG_DEVICE_MOVED(false),
-    VOLTAGE_CONTRADICTS_TOPOLOGY(false),
+    REPLY_CONTRADICTS_EVENT(false, Alarm.Priority.MEDIUM),
+    FOREIGN_MASTER(false, Alarm.Priority.MEDIUM),
+    WRONG_DEVICE_MOVED(false, Alarm.Priority.HIGH),
+    VOLTAGE_CONTRADICTS_TOPOLOGY(false, Alarm.Priority.LOW),
     /** A crew has applied a portable earth where earthing would have been refused. */
-    PORTABLE_EARTH_UNSAFE(false),
-    HELD_SECTION_LIVE(true),
-    EARTHED_SECTION_LIVE(true),
-    COMMAND_IN_DOUBT(true),
-    COMMAND_FAILED(true),
-    REPEATED_TRIP(true),
-    LOADS_LOST(true),
-    TRIP(true),
+    PORTABLE_EARTH_UNSAFE(false, Alarm.Priority.CRITICAL),
+    HELD_SECTION_LIVE(true, Alarm.Priority.CRITICAL),
+    EARTHED_SECTION_LIVE(true, Alarm.Priority.CRITICAL),
+    COMMAND_IN_DOUBT(true, Alarm.Priority.HIGH),
+    COMMAND_FAILED(true, Alarm.Priority.MEDIUM),
+    REPEATED_TRIP(true, Alarm.Priority.HIGH),
+    LOADS_LOST(true, Alarm.Priority.MEDIUM),
+    TRIP(true, Alarm.Priority.MEDIUM),
+    @SinceLevel(3)
+    LINK_LOST(false, Alarm.Priority.MEDIUM),
+    @SinceLevel(3)
+    GATEWAY_LOST(false, Alarm.Priority.HIGH),
+    @SinceLevel(3)
+    REPLICA_LOST(false, Alarm.Priority.HIGH),
     /** Never sent: the client's substitute for a code that is newer than itself. */
     @SinceLevel(3)
-    UNRECOGNIZED(false);
+    UNRECOGNIZED(false, Alarm.Priority.LOW);
 
     private final boolean isOccurrence;
+    private final Alarm.Priority priority;
 
-    AlarmCode(boolean isOccurrence) {
+    AlarmCode(boolean isOccurrence, Alarm.Priority priority) {
         this.isOccurrence = isOccurrence;
+        this.priority = priority;
     }
 
-    /** Returns true for a past event, which an acknowledgement ends, and false for a lasting condition. */
+    /** Returns true if each raise reports a new event, and false if a raise may repeat a known condition. */
     public boolean isOccurrence() {
         return isOccurrence;
+    }
+
+    /** Returns false if there is no condition that could return to normal, so that an acknowledgement ends the alarm. */
+    public boolean hasCondition() {
+        return this != COMMAND_FAILED;
+    }
+
+    /** Returns whether the alarm concerns the service's own links and processes instead of the grid. */
+    public boolean isSystem() {
+        return this == LINK_LOST || this == GATEWAY_LOST || this == REPLICA_LOST;
+    }
+
+    public Alarm.Priority getPriority() {
+        return priority;
     }
 }

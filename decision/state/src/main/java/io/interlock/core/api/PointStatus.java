@@ -1,6 +1,7 @@
 package io.interlock.core.api;
 
 import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.topology.TopologyState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The state of a switch or sensor, with the fields of its {@link PointVerification}.
  *
  * @param lastKnown null if {@code reading} is known, or never was
+ * @param ignoredReading what a sensor reports while it is out of service, or else null
  */
 public record PointStatus(
         String id,
@@ -17,4 +19,10 @@ public record PointStatus(
         @Nullable Movement lastMovement,
         boolean verified,
         boolean suspected,
-        List<String> signedBy) {}
+        List<String> signedBy,
+        @Nullable Reading ignoredReading) {
+    /** Returns the reading to show. A sensor is out of service because its value is wrong, so that value is never shown as valid. */
+    public static Reading getPublishedReading(TopologyState topology, int point) {
+        return topology.isOutOfService(point) ? Reading.BAD_QUALITY : topology.getReading(point);
+    }
+}

@@ -168,15 +168,26 @@ public sealed interface Request {
     /**
      * Acknowledges the matching alarms in the user's area that have no occurrence after {@code networkVersion}. Yields an
      * {@link AlarmList}.
+     *
+     * @param includeSystem whether a null {@code code} also matches the {@linkplain AlarmCode#isSystem system alarms}
      */
     @SinceLevel(2)
     record AcknowledgeAlarms(
             @Nullable String requestId,
             @Nullable AlarmCode code,
             @Nullable String station,
-            @Nullable Long networkVersion)
+            @Nullable Long networkVersion,
+            @SinceLevel(3) boolean includeSystem)
             implements Request {
         public static final int MAX_ALARM_COUNT = 1_000;
+
+        public AcknowledgeAlarms(
+                @Nullable String requestId,
+                @Nullable AlarmCode code,
+                @Nullable String station,
+                @Nullable Long networkVersion) {
+            this(requestId, code, station, networkVersion, false);
+        }
     }
 
     /** Signs the clearing of an alarm. The second distinct user's request clears it. Yields the {@link Alarm}. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param owners the users who must each remove it; empty once it is removed
  * @param warning why earthing was refused where this portable earth was recorded as already applied, or null
  * @param transformer the tagged transformer, of which {@code node} is a winding, or null
+ * @param liveWarning says that the section of this hold was or may have been live when it was placed; null otherwise
  */
 public record Tag(
         String id,
@@ -24,7 +25,8 @@ public record Tag(
         long addedAtWallTimeMs,
         List<String> owners,
         @SinceLevel(2) @Nullable String warning,
-        @SinceLevel(2) @Nullable String transformer)
+        @SinceLevel(2) @Nullable String transformer,
+        @SinceLevel(value = 3, omittable = true) @Nullable String liveWarning)
         implements Resource {
     public Tag withOwner(String owner) {
         return withOwners(
@@ -37,6 +39,17 @@ public record Tag(
 
     private Tag withOwners(List<String> newOwners) {
         return new Tag(
-                id, kind, device, node, line, stations, note, addedAtWallTimeMs, newOwners, warning, transformer);
+                id,
+                kind,
+                device,
+                node,
+                line,
+                stations,
+                note,
+                addedAtWallTimeMs,
+                newOwners,
+                warning,
+                transformer,
+                liveWarning);
     }
 }

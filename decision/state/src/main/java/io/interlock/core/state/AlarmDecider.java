@@ -19,22 +19,26 @@ final class AlarmDecider {
     }
 
     Alarm acknowledgeAlarm(User user, Request.AcknowledgeAlarm request) {
-        Alarm alarm = requireAlarm(user, request.alarmId(), request.networkVersion());
+        Alarm alarm = requireAlarm(
+                user,
+                request.alarmId(),
+                request.networkVersion(),
+                context.state().getListedAlarms());
         return alarm.acknowledgedBy() == null ? markAcknowledged(alarm, user) : alarm;
     }
 
     AlarmList acknowledgeAlarms(User user, Request.AcknowledgeAlarms request) {
-        if (!user.hasRole(Role.OPERATOR) && !user.hasRole(Role.SUPERVISOR)) {
-            throw RejectedException.createForbidden("User '" + user.name() + "' is not an operator");
-        }
+        requireOperator(user);
         if (request.station() != null) {
             context.state().requireStation(request.station());
             DecisionContext.requireAuthority(user, List.of(request.station()));
         }
-        return new AlarmList(context.state().getAlarms().stream()
+        return new AlarmList(context.state().getListedAlarms().stream()
                 .filter(alarm -> alarm.acknowledgedBy() == null
-                        && user.hasAuthority(alarm.station())
-                        && (request.code() == null || alarm.code() == request.code())
+                        && (alarm.station().equals(Alarm.NO_STATION) || user.hasAuthority(alarm.station()))
+                        && (request.code() == null
+                                ? request.includeSystem() || !alarm.code().isSystem()
+                                : alarm.code() == request.code())
                         && (request.station() == null || alarm.station().equals(request.station()))
                         && isUnchangedSince(alarm, request.networkVersion()))
                 .limit(Request.AcknowledgeAlarms.MAX_ALARM_COUNT)
@@ -43,25 +47,32 @@ final class AlarmDecider {
     }
 
     Alarm clearAlarm(User user, Request.ClearAlarm request) {
-        Alarm alarm = requireAlarm(user, request.alarmId(), request.networkVersion());
+        Alarm alarm = requireAlarm(
+                user,
+                request.alarmId(),
+                request.networkVersion(),
+                context.state().getAlarms());
         List<Permit.Attestation> attestations = context.addAttestation(
                 alarm.attestations(),
                 user,
                 alarm.station(),
                 request.justification(),
                 "the clearing of alarm " + alarm.id());
-        return alarm.withState(
-                attestations.size() == 1 ? Alarm.State.ACTIVE : Alarm.State.CLEARED,
-                alarm.acknowledgedBy(),
-                attestations);
+        return attestations.size() == 1
+                ? alarm.withState(Alarm.State.ACTIVE, attestations, null)
+                : alarm.withState(Alarm.State.CLEARED, attestations, findWallTimeMs());
     }
 
-    private Alarm requireAlarm(User user, String alarmId, @Nullable Long networkVersion) {
-        Alarm alarm = context.state().getAlarms().stream()
-                .filter(active -> active.id().equals(alarmId))
+    private Alarm requireAlarm(User user, String alarmId, @Nullable Long networkVersion, List<Alarm> candidates) {
+        Alarm alarm = candidates.stream()
+                .filter(candidate -> candidate.id().equals(alarmId))
                 .findFirst()
                 .orElseThrow(() -> RejectedException.createNotFound("active alarm", alarmId));
-        DecisionContext.requireAuthority(user, List.of(alarm.station()));
+        if (alarm.station().equals(Alarm.NO_STATION)) {
+            requireOperator(user);
+        } else {
+            DecisionContext.requireAuthority(user, List.of(alarm.station()));
+        }
         if (!isUnchangedSince(alarm, networkVersion)) {
             throw RejectedException.createConflict(
                     "Alarm %s has a new occurrence at version %d, after networkVersion %d"
@@ -74,10 +85,24 @@ final class AlarmDecider {
         return networkVersion == null || alarm.networkVersion() <= networkVersion;
     }
 
-    private static Alarm markAcknowledged(Alarm alarm, User user) {
-        return alarm.withState(
-                alarm.code().isOccurrence() ? Alarm.State.ACKNOWLEDGED : Alarm.State.ACTIVE,
-                user.name(),
-                alarm.attestations());
+    private static void requireOperator(User user) {
+        if (!user.hasRole(Role.OPERATOR) && !user.hasRole(Role.SUPERVISOR)) {
+            throw RejectedException.createForbidden("User '" + user.name() + "' is not an operator");
+        }
+    }
+
+    private Alarm markAcknowledged(Alarm alarm, User user) {
+        boolean isEnded =
+                hasLifeCycle() ? !alarm.code().hasCondition() : alarm.code().isOccurrence();
+        return alarm.withAcknowledgement(
+                isEnded ? Alarm.State.ACKNOWLEDGED : alarm.state(), user.name(), findWallTimeMs());
+    }
+
+    private @Nullable Long findWallTimeMs() {
+        return hasLifeCycle() ? context.wallTimeMs() : null;
+    }
+
+    private boolean hasLifeCycle() {
+        return context.state().getFormatLevel() >= Alarm.LIFE_CYCLE_LEVEL;
     }
 }

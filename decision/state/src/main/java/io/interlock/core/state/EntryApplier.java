@@ -73,10 +73,8 @@ final class EntryApplier {
             case EntryContent.UnconfirmedEvents events -> state.getSupervision().storeUnconfirmedEvents(events);
             case EntryContent.Relay relay ->
                 state.getSupervision().applyRelay(relay.command(), state.getTables(), transaction);
-            case EntryContent.Findings findings -> {
-                state.getSupervision().storeFindings(findings.stations());
-                findings.alarms().forEach(transaction::changeAlarm);
-            }
+            case EntryContent.Findings findings ->
+                state.getSupervision().applyFindings(findings, state.getTables(), transaction);
             case EntryContent.Observations observations ->
                 state.getSupervision().getPilot().applyObservations(observations, state.getModel(), transaction);
             case EntryContent.LinkProblems problems -> state.getTables().applyLinkProblems(problems, transaction);

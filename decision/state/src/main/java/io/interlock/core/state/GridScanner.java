@@ -1,5 +1,6 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
@@ -10,29 +11,30 @@ import io.interlock.core.model.SwitchKind;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.StationFindings;
-import io.interlock.core.state.table.CompiledModel;
-import io.interlock.core.state.table.TagTable;
-import io.interlock.core.topology.Coloring;
+import io.interlock.core.state.supervision.SettledSwitches;
 import io.interlock.core.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the alarms that need a coloring of the whole grid. The leader runs it periodically on a copy of the state and
- * logs the result, so that applying a reading stays O(1).
+ * Finds the alarms that need a coloring of the whole grid, and those that have returned to normal. The leader runs it
+ * periodically on a copy of the state and logs the result, so that applying a reading stays O(1). An unknown reading
+ * neither raises nor ends an alarm of the grid.
  */
 public final class GridScanner {
-    private static final long CONTRADICTION_DELAY_MS = 5_000;
-
-    private Map<String, Long> contradictionStartMsBySensor = Map.of();
+    private final OnDelay contradictionDelay = new OnDelay();
+    private final LinkScanner links = new LinkScanner();
 
     /** Returns what changed since the findings in {@code state}, or null. */
     public EntryContent.@Nullable Findings scanGrid(InterlockState state) {
+        contradictionDelay.startScan();
         Scan scan = new Scan(state);
         List<StationFindings> changed = new ArrayList<>();
         for (ModelDefinition.Station station : state.getModel().getDefinition().stations()) {
@@ -42,49 +44,44 @@ public final class GridScanner {
                     scan.scanLoads(previous),
                     scan.scanHolds(previous),
                     scan.scanEarths(previous),
-                    scan.scanSensors(previous));
+                    scan.scanSensors(previous),
+                    List.of());
+            scan.scanRemovedBreakers(station.id());
             if (!current.equals(previous)) {
                 changed.add(current);
             }
         }
-        contradictionStartMsBySensor = scan.contradictions;
-        return changed.isEmpty() ? null : new EntryContent.Findings(changed, scan.alarms);
-    }
-
-    /** Colors the grid as if the sensors that read {@code liveReading} were live, and all others dead. */
-    private static Coloring colorGrid(TopologyState topology, @Nullable Reading liveReading) {
-        TopologyState copy = topology.copy();
-        GridModel model = topology.getModel();
-        for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
-            copy.setReading(sensor, topology.getReading(sensor) == liveReading ? Reading.LIVE : Reading.DEAD);
+        List<String> settled = List.of();
+        if (scan.hasLifeCycle) {
+            links.scanLinks(state, changed, scan.alarms);
+            settled = new SettledSwitches(state.getSupervision(), state.getTables(), state.getLogTimeMs())
+                    .listSettledSwitches();
         }
-        return Coloring.colorGrid(copy);
+        return changed.isEmpty() && scan.alarms.isEmpty() && settled.isEmpty()
+                ? null
+                : new EntryContent.Findings(changed, scan.alarms, settled);
     }
 
     private static List<String> subtractIds(List<String> ids, List<String> removed) {
-        return ids.stream().filter(id -> !removed.contains(id)).toList();
+        Set<String> removedSet = new HashSet<>(removed);
+        return ids.stream().filter(id -> !removedSet.contains(id)).toList();
     }
 
     private final class Scan {
         final List<AlarmChange> alarms = new ArrayList<>();
-        final Map<String, Long> contradictions = new HashMap<>();
-        private final long logTimeMs;
+        final boolean hasLifeCycle;
+        private final InterlockState state;
         private final GridModel model;
-        private final CompiledModel compiled;
         private final TopologyState topology;
-        private final Coloring bySources;
-        private final Coloring bySourcesAndLiveSensors;
-        private final Coloring bySourcesAndDeadSensors;
+        private final Energizations grid;
         private final Map<String, List<Tag>> tagsByStation = new HashMap<>();
 
         Scan(InterlockState state) {
-            logTimeMs = state.getLogTimeMs();
+            this.state = state;
+            hasLifeCycle = state.getFormatLevel() >= Alarm.LIFE_CYCLE_LEVEL;
             model = state.getModel();
-            compiled = state.getTables().grid().getCompiledModel();
             topology = state.getTopology();
-            bySources = colorGrid(topology, null);
-            bySourcesAndLiveSensors = colorGrid(topology, Reading.LIVE);
-            bySourcesAndDeadSensors = colorGrid(topology, Reading.DEAD);
+            grid = new Energizations(topology);
             for (Tag tag : state.getTags()) {
                 tag.stations()
                         .forEach(station -> tagsByStation
@@ -94,64 +91,83 @@ public final class GridScanner {
         }
 
         List<String> scanLoads(StationFindings previous) {
+            Set<String> previouslySupplied = new HashSet<>(previous.suppliedLoads());
             List<String> supplied = new ArrayList<>();
-            List<String> lost = new ArrayList<>();
+            List<String> unsupplied = new ArrayList<>();
             for (int node : model.getStationNodes(model.getStations().requireIndex(previous.station()))) {
+                // A live sensor without a source is a back-feed or a failed sensor, not a supply.
+                boolean isDead = !grid.mayReachSource(node) || grid.isDead(node);
                 for (int load : model.getNodeCustomers(node)) {
                     String id = model.getLoads().getId(load);
-                    boolean isLive = bySourcesAndLiveSensors.isEnergized(node);
-                    boolean isDead =
-                            !bySources.mayBeEnergized(node) || (!isLive && bySourcesAndDeadSensors.isEnergized(node));
-                    if (previous.suppliedLoads().contains(id) || (isLive && !isDead)) {
-                        (isDead ? lost : supplied).add(id);
-                    }
+                    (!isDead && (grid.isLive(node) || previouslySupplied.contains(id)) ? supplied : unsupplied).add(id);
                 }
             }
+            List<String> lost =
+                    unsupplied.stream().filter(previouslySupplied::contains).toList();
+            retainSubjects(AlarmCode.LOADS_LOST, previous.station(), unsupplied);
             raiseAlarm(AlarmCode.LOADS_LOST, previous, List.of(), lost, "These loads lost their supply.");
             return supplied;
         }
 
         List<String> scanHolds(StationFindings previous) {
-            List<String> energized = listTags(previous, TagKind.HOLD, true).stream()
-                    .filter(previous.deadHolds()::contains)
-                    .toList();
+            Set<String> previouslyDead = new HashSet<>(previous.deadHolds());
+            List<String> dead = new ArrayList<>();
+            List<String> notDead = new ArrayList<>();
+            for (Tag hold : listTags(previous, TagKind.HOLD)) {
+                int node = state.findTagTarget(hold);
+                (grid.isDead(node) || (!grid.isLive(node) && previouslyDead.contains(hold.id())) ? dead : notDead)
+                        .add(hold.id());
+            }
+            retainSubjects(AlarmCode.HELD_SECTION_LIVE, previous.station(), notDead);
             raiseAlarm(
                     AlarmCode.HELD_SECTION_LIVE,
                     previous,
                     List.of(),
-                    energized,
+                    notDead.stream().filter(previouslyDead::contains).toList(),
                     "The sections of these holds became live. Warn their crews.");
-            return listTags(previous, TagKind.HOLD, false);
+            return dead;
         }
 
         List<String> scanEarths(StationFindings previous) {
+            Set<String> previouslyLive = new HashSet<>(previous.liveEarths());
             List<String> switches = new ArrayList<>();
             for (int point : getPoints(previous)) {
-                if (topology.getReading(point) == Reading.CLOSED
-                        && model.getSwitchKind(point) == SwitchKind.EARTHING_SWITCH
-                        && bySourcesAndLiveSensors.isEnergized(model.getNode1(point))) {
-                    switches.add(model.getPoints().getId(point));
+                if (model.isSwitch(point) && model.getSwitchKind(point) == SwitchKind.EARTHING_SWITCH) {
+                    String id = model.getPoints().getId(point);
+                    Reading reading = topology.getReading(point);
+                    int node = model.getNode1(point);
+                    if (previouslyLive.contains(id)
+                            ? reading != Reading.OPEN && !grid.isDead(node)
+                            : reading == Reading.CLOSED && grid.isLive(node)) {
+                        switches.add(id);
+                    }
                 }
             }
-            List<String> tags = listTags(previous, TagKind.PORTABLE_EARTH, true);
+            List<String> tags = listTags(previous, TagKind.PORTABLE_EARTH).stream()
+                    .filter(tag -> previouslyLive.contains(tag.id())
+                            ? !grid.isDead(state.findTagTarget(tag))
+                            : grid.isLive(state.findTagTarget(tag)))
+                    .map(Tag::id)
+                    .toList();
+            List<String> live = Stream.concat(switches.stream(), tags.stream()).toList();
+            retainSubjects(AlarmCode.EARTHED_SECTION_LIVE, previous.station(), live);
             raiseAlarm(
                     AlarmCode.EARTHED_SECTION_LIVE,
                     previous,
                     subtractIds(switches, previous.liveEarths()),
                     subtractIds(tags, previous.liveEarths()),
                     "These earths are on a live section.");
-            return Stream.concat(switches.stream(), tags.stream()).toList();
+            return live;
         }
 
         List<String> scanSensors(StationFindings previous) {
             List<String> sensors = new ArrayList<>();
             for (int point : getPoints(previous)) {
-                if (isContradicting(point)) {
+                if (!model.isSwitch(point) && !topology.isOutOfService(point)) {
                     String id = model.getPoints().getId(point);
-                    long startMs = contradictionStartMsBySensor.getOrDefault(id, logTimeMs);
-                    contradictions.put(id, startMs);
-                    if (logTimeMs - startMs >= CONTRADICTION_DELAY_MS
-                            || previous.contradictingSensors().contains(id)) {
+                    if (previous.contradictingSensors().contains(id)
+                            ? !isConsistent(point)
+                            : isContradicting(point) && contradictionDelay.reportCondition(id, state.getLogTimeMs())) {
                         sensors.add(id);
                     }
                 }
@@ -170,10 +186,34 @@ public final class GridScanner {
             return sensors;
         }
 
-        private boolean isContradicting(int point) {
-            return switch (topology.getReading(point)) {
-                case DEAD -> !topology.isOutOfService(point) && bySources.isEnergized(model.getNode1(point));
-                case LIVE -> !topology.isOutOfService(point) && !bySources.mayBeEnergized(model.getNode1(point));
+        /** A breaker that a model update has removed never closes again. */
+        void scanRemovedBreakers(String station) {
+            for (AlarmCode code : List.of(AlarmCode.TRIP, AlarmCode.REPEATED_TRIP)) {
+                if (state.findAlarm(code, station) != null) {
+                    retainSubjects(
+                            code,
+                            station,
+                            model.getStationPoints(model.getStations().requireIndex(station))
+                                    .intStream()
+                                    .filter(model::isSwitch)
+                                    .mapToObj(model.getPoints()::getId)
+                                    .toList());
+                }
+            }
+        }
+
+        private boolean isContradicting(int sensor) {
+            return switch (topology.getReading(sensor)) {
+                case DEAD -> grid.reachesSource(model.getNode1(sensor));
+                case LIVE -> !grid.mayReachSource(model.getNode1(sensor));
+                default -> false;
+            };
+        }
+
+        private boolean isConsistent(int sensor) {
+            return switch (topology.getReading(sensor)) {
+                case DEAD -> !grid.mayReachSource(model.getNode1(sensor));
+                case LIVE -> grid.reachesSource(model.getNode1(sensor));
                 default -> false;
             };
         }
@@ -182,12 +222,22 @@ public final class GridScanner {
             return model.getStationPoints(model.getStations().requireIndex(station.station()));
         }
 
-        private List<String> listTags(StationFindings station, TagKind kind, boolean isLive) {
+        private List<Tag> listTags(StationFindings station, TagKind kind) {
             return tagsByStation.getOrDefault(station.station(), List.of()).stream()
-                    .filter(tag -> tag.kind() == kind
-                            && bySourcesAndLiveSensors.isEnergized(TagTable.findTarget(tag, compiled)) == isLive)
-                    .map(Tag::id)
+                    .filter(tag -> tag.kind() == kind)
                     .toList();
+        }
+
+        /** Returns the subjects of an alarm to normal, except {@code abnormalIds}. */
+        private void retainSubjects(AlarmCode code, String station, List<String> abnormalIds) {
+            Alarm alarm = hasLifeCycle ? state.findAlarm(code, station) : null;
+            if (alarm != null) {
+                List<String> points = subtractIds(alarm.points(), abnormalIds);
+                List<String> elements = subtractIds(alarm.elements(), abnormalIds);
+                if (!points.isEmpty() || !elements.isEmpty()) {
+                    alarms.add(AlarmChange.createWithdrawal(code, station, points, elements));
+                }
+            }
         }
 
         private void raiseAlarm(

@@ -319,6 +319,11 @@ public final class InterlockState {
         return getSupervision().getAlarms().getAlarms();
     }
 
+    /** Returns the active alarms, and those that have returned to normal without an acknowledgement. */
+    public List<Alarm> getListedAlarms() {
+        return getSupervision().getAlarms().getListedAlarms();
+    }
+
     public @Nullable Alarm findAlarm(AlarmCode code, String station) {
         return getSupervision().getAlarms().findAlarm(code, station);
     }
@@ -359,12 +364,13 @@ public final class InterlockState {
         return new PointStatus(
                 pointId,
                 station,
-                getTopology().getReading(point),
+                PointStatus.getPublishedReading(getTopology(), point),
                 findLastKnownValue(point),
                 findLastMovement(point),
                 verification.verified(),
                 verification.suspected(),
-                verification.signedBy());
+                verification.signedBy(),
+                getTopology().isOutOfService(point) ? getTopology().getReading(point) : null);
     }
 
     public PilotReport createPilotReport() {

@@ -59,7 +59,7 @@ final class TagDecider {
                     "alreadyApplied is true, but kind is " + request.kind() + "; expected PORTABLE_EARTH");
         }
         int target = TagTable.findTarget(
-                createTag(user, request, node, List.of(), null),
+                createTag(user, request, node, List.of(), null, null),
                 context.getTables().grid().getCompiledModel());
         if (target == IdIndex.ABSENT) {
             String sectionType = request.line() == null ? "node" : "line";
@@ -82,7 +82,15 @@ final class TagDecider {
             throw RejectedException.createConflict(
                     "The " + request.kind() + " tag cannot be added. " + String.join(" ", obstacles) + advice);
         }
-        return createTag(user, request, node, stations, obstacles.isEmpty() ? null : obstacles.getFirst());
+        return createTag(
+                user,
+                request,
+                node,
+                stations,
+                obstacles.isEmpty() ? null : obstacles.getFirst(),
+                request.kind() == TagKind.HOLD && context.state().getFormatLevel() >= 3
+                        ? LiveSectionWarning.findWarning(context.state().getTopology(), target)
+                        : null);
     }
 
     Tag joinTag(User user, Request.JoinTag request) {
@@ -195,7 +203,12 @@ final class TagDecider {
     }
 
     private Tag createTag(
-            User user, Request.AddTag request, @Nullable String node, List<String> stations, @Nullable String warning) {
+            User user,
+            Request.AddTag request,
+            @Nullable String node,
+            List<String> stations,
+            @Nullable String warning,
+            @Nullable String liveWarning) {
         return new Tag(
                 context.createId(IdType.TAG),
                 request.kind(),
@@ -207,6 +220,7 @@ final class TagDecider {
                 context.wallTimeMs(),
                 List.of(user.name()),
                 warning,
-                request.transformer());
+                request.transformer(),
+                liveWarning);
     }
 }

@@ -2,6 +2,7 @@ package io.interlock.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
@@ -14,6 +15,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AlarmTest {
@@ -54,9 +56,9 @@ class AlarmTest {
         Request request = new Request.AcknowledgeAlarms(null, null, null, seen.networkVersion());
 
         interlock.submitRequest("local", request);
-        assertThat(interlock.getState().getAlarms()).map(Alarm::station).containsExactly("S2", "S3");
+        assertThat(listUnacknowledgedStations()).containsExactly("S2", "S3");
         interlock.submitRequest("alice", request);
-        assertThat(interlock.getState().getAlarms()).map(Alarm::station).containsExactly("S3");
+        assertThat(listUnacknowledgedStations()).containsExactly("S3");
         assertThatThrownBy(() -> interlock.submitRequest(
                         "alice", new Request.AcknowledgeAlarm(null, seen.id(), seen.networkVersion())))
                 .hasMessageContaining("new occurrence");
@@ -73,6 +75,116 @@ class AlarmTest {
         older.reloadFollower();
         older.getDecider().decideUpgrade(FormatLevel.NEWEST);
         assertThat(older.submitRequest("alice", request)).isEqualTo(new AlarmList(List.of()));
+    }
+
+    @Test
+    void givesAMergedAlarmTheTimeOfItsLatestOccurrence() {
+        Alarm first = raiseAlarm(AlarmCode.TRIP, "S1", "p1");
+        interlock.advanceTime(60_000);
+
+        Alarm merged = raiseAlarm(AlarmCode.TRIP, "S1", "p2");
+
+        assertThat(merged.id()).isEqualTo(first.id());
+        assertThat(merged.raisedAtWallTimeMs()).isEqualTo(first.raisedAtWallTimeMs() + 60_000);
+        assertThat(merged.firstRaisedAtWallTimeMs()).isEqualTo(first.raisedAtWallTimeMs());
+        assertThat(merged.priority()).isEqualTo(Alarm.Priority.MEDIUM);
+    }
+
+    @Test
+    void listsAnAlarmUntilItIsBothAcknowledgedAndNormal() {
+        String acknowledgedFirst = raiseAlarm(AlarmCode.LOADS_LOST, "S1", "p1").id();
+        String returnedFirst = raiseAlarm(AlarmCode.LOADS_LOST, "S2", "p2").id();
+        interlock.advanceTime(1_000);
+        acknowledgeAlarm(acknowledgedFirst);
+        withdrawAlarm(AlarmCode.LOADS_LOST, "S2", "p2");
+        interlock.reloadFollower();
+
+        long nowMs = interlock.getNowMs();
+        assertThat(interlock.getState().getListedAlarms())
+                .extracting(Alarm::state, Alarm::acknowledgedAtWallTimeMs, Alarm::clearedAtWallTimeMs)
+                .containsExactly(tuple(Alarm.State.ACTIVE, nowMs, null), tuple(Alarm.State.WITHDRAWN, null, nowMs));
+        assertThat(interlock.getState().getAlarms()).map(Alarm::id).containsExactly(acknowledgedFirst);
+
+        withdrawAlarm(AlarmCode.LOADS_LOST, "S1", "p1");
+        acknowledgeAlarm(returnedFirst);
+        assertThat(interlock.getState().getListedAlarms()).isEmpty();
+    }
+
+    @Test
+    void keepsAnUnseenOccurrenceWhenAReturnedAlarmIsRaisedAgain() {
+        raiseAlarm(AlarmCode.TRIP, "S1", "p1");
+        withdrawAlarm(AlarmCode.TRIP, "S1", "p1");
+
+        assertThat(raiseAlarm(AlarmCode.TRIP, "S1", "p2"))
+                .extracting(Alarm::points, Alarm::returnedIds, Alarm::clearedAtWallTimeMs)
+                .containsExactly(List.of("p2"), List.of("p1"), null);
+    }
+
+    @Test
+    void endsAFailedCommandWithItsAcknowledgement() {
+        acknowledgeAlarm(raiseAlarm(AlarmCode.COMMAND_FAILED, "S1", "p1").id());
+
+        assertThat(interlock.getState().getListedAlarms()).isEmpty();
+    }
+
+    @Test
+    void acknowledgesSystemAlarmsInBulkOnlyOnRequest() {
+        raiseAlarm(AlarmCode.REPLICA_LOST, Alarm.NO_STATION, "r2");
+
+        interlock.submitRequest("local", new Request.AcknowledgeAlarms(null, null, null, null));
+        assertThat(listUnacknowledgedStations()).hasSize(1);
+        interlock.submitRequest("local", new Request.AcknowledgeAlarms(null, null, null, null, true));
+        assertThat(listUnacknowledgedStations()).isEmpty();
+    }
+
+    @Test
+    void boundsTheMessageAndTheIdsOfAnAlarm() {
+        List<String> ids =
+                IntStream.range(0, 3_000).mapToObj(index -> "id" + index).toList();
+        interlock
+                .getDecider()
+                .decideReport(new EntryContent.AlarmChanges(List.of(
+                        AlarmChange.createRaise(AlarmCode.LOADS_LOST, "S1", List.of(), ids, "⚡".repeat(100_000)),
+                        AlarmChange.createWithdrawal(AlarmCode.LOADS_LOST, "S1", List.of(), ids.subList(0, 900)))));
+
+        Alarm alarm = interlock.getState().findAlarm(AlarmCode.LOADS_LOST, "S1");
+        assertThat(alarm.message()).hasSize(1_000);
+        assertThat(alarm.elements()).isEqualTo(ids.subList(900, 1_000));
+        assertThat(alarm.returnedIds()).isEqualTo(ids.subList(800, 900));
+    }
+
+    @Test
+    void keepsTheBehaviorOfFormatLevel2UntilTheUpgrade() {
+        TestInterlock older = new TestInterlock(MODEL, RuleModes.DEFAULTS, 2);
+        older.getDecider().decideReport(createRaise(AlarmCode.TRIP, "S1", "p1"));
+        long firstTimeMs = older.getNowMs();
+        older.advanceSilently(1_000);
+        older.getDecider().decideReport(createRaise(AlarmCode.TRIP, "S1", "p2"));
+        Alarm alarm = older.getState().findAlarm(AlarmCode.TRIP, "S1");
+        assertThat(alarm.raisedAtWallTimeMs()).isEqualTo(firstTimeMs);
+
+        older.submitRequest("alice", new Request.AcknowledgeAlarm(null, alarm.id(), null));
+
+        assertThat(older.getState().getListedAlarms()).isEmpty();
+        older.reloadFollower();
+    }
+
+    private List<String> listUnacknowledgedStations() {
+        return interlock.getState().getListedAlarms().stream()
+                .filter(alarm -> alarm.acknowledgedBy() == null)
+                .map(Alarm::station)
+                .toList();
+    }
+
+    private void acknowledgeAlarm(String alarmId) {
+        interlock.submitRequest("alice", new Request.AcknowledgeAlarm(null, alarmId, null));
+    }
+
+    private void withdrawAlarm(AlarmCode code, String station, String point) {
+        interlock
+                .getDecider()
+                .decideReport(new EntryContent.AlarmChanges(
+                        List.of(AlarmChange.createWithdrawal(code, station, List.of(point), List.of()))));
     }
 
     private static EntryContent createRaise(AlarmCode code, String station, String point) {

@@ -2,9 +2,11 @@ package io.interlock.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Event;
 import io.interlock.core.api.LastKnownValue;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.PointStatus;
@@ -16,9 +18,11 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.PointValue;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -167,6 +171,159 @@ class MovementTest {
         interlock.changePoint("V", right);
         scanGrid();
         assertThat(listAlarmCodes()).isEmpty();
+    }
+
+    @Test
+    void archivesTheLastMovementOfAContactThatHasStoppedChattering() {
+        for (int index = 0; index < 101; index++) {
+            interlock.changePoint("Q9", index % 2 == 0 ? PointValue.OPEN : PointValue.CLOSED);
+        }
+        scanGrid();
+        assertThat(listArchivedMovements()).hasSize(30);
+
+        interlock.advanceTime(10_000);
+        scanGrid();
+        scanGrid();
+
+        assertThat(listArchivedMovements())
+                .hasSize(31)
+                .last()
+                .extracting(Movement::action, Movement::omittedCount)
+                .containsExactly(Action.OPEN, 70L);
+    }
+
+    @Test
+    void returnsATripAndItsLoadsToNormalAfterTheReclosing() {
+        interlock.changePoint("V", PointValue.LIVE);
+        scanGrid();
+        interlock.changePoint("Q0", PointValue.OPEN);
+        scanGrid();
+        assertThat(getAlarm(AlarmCode.TRIP).circuits()).containsExactly(Map.entry("Q0", "load D"));
+        assertThat(getAlarm(AlarmCode.TRIP).message()).contains("breaker Q0", "(load D)");
+        interlock.submitRequest("alice", new Request.AcknowledgeAlarms(null, null, null, null));
+        interlock.advanceSilently(3_000);
+        scanGrid();
+        assertThat(listAlarmCodes()).containsExactly(AlarmCode.LOADS_LOST, AlarmCode.TRIP);
+
+        interlock.changePoint("Q0", PointValue.CLOSED);
+        scanGrid();
+        assertThat(listAlarmCodes()).containsExactly(AlarmCode.TRIP);
+        interlock.advanceTime(2_000);
+        scanGrid();
+
+        assertThat(interlock.getState().getListedAlarms()).isEmpty();
+    }
+
+    @Test
+    void keepsTheAlarmOfABreakerThatTripsAgainAfterTheScan() {
+        interlock.changePoint("Q0", PointValue.OPEN, PointValue.CLOSED);
+        interlock.advanceTime(2_000);
+        EntryContent.Findings findings = scanner.scanGrid(interlock.getState().copy());
+        assertThat(findings.settledSwitches()).containsExactly("Q0");
+
+        interlock.changePoint("Q0", PointValue.OPEN);
+        interlock.getDecider().decideReport(findings);
+
+        assertThat(getAlarm(AlarmCode.TRIP).raisedAtWallTimeMs()).isEqualTo(interlock.getNowMs());
+    }
+
+    @Test
+    void raisesNoAlarmForAHeldSectionThatWasOnlyUnknown() {
+        interlock.changePoint("V", PointValue.LIVE);
+        interlock.submitRequest("alice", new Request.AddTag(null, TagKind.HOLD, null, "feeder", null, "crew"));
+        scanGrid();
+        interlock.advanceSilently(3_000);
+        scanGrid();
+        interlock.restartStation(STATION);
+        scanGrid();
+        interlock.startTerm(31_000);
+        scanGrid();
+        interlock.connectStations();
+        scanGrid();
+
+        assertThat(interlock.getReading("Q0")).isEqualTo(Reading.CLOSED);
+        assertThat(interlock.getState().getListedAlarms()).isEmpty();
+    }
+
+    @Test
+    void reportsAHeldSectionThatBecameLiveDuringSilenceAndKeepsTheAlarmUntilItIsDead() {
+        interlock.changePoint("Q9", PointValue.OPEN);
+        interlock.submitRequest("alice", new Request.AddTag(null, TagKind.HOLD, null, "feeder", null, "crew"));
+        scanGrid();
+        interlock.advanceSilently(3_000);
+        scanGrid();
+        interlock.changePoint("Q9", PointValue.CLOSED);
+        scanGrid();
+        interlock.advanceSilently(3_000);
+        scanGrid();
+        assertThat(listAlarmCodes()).containsExactly(AlarmCode.HELD_SECTION_LIVE);
+
+        interlock.changePoint("Q9", PointValue.OPEN);
+        scanGrid();
+
+        assertThat(listAlarmCodes()).doesNotContain(AlarmCode.HELD_SECTION_LIVE);
+    }
+
+    @Test
+    void raisesAlarmsForALostGatewayAndALostStationAfterFiveSeconds() {
+        interlock.changePoint("V", PointValue.LIVE);
+        scanGrid();
+        interlock.disconnectStation("g2", STATION);
+        scanGrid();
+        interlock.startTerm(0);
+        scanner = new GridScanner();
+        interlock.advanceSilently(3_000);
+        scanGrid();
+        assertThat(listAlarmCodes()).isEmpty();
+        interlock.advanceSilently(5_000);
+        scanGrid();
+        assertThat(listAlarmCodes()).containsExactly(AlarmCode.LINK_LOST, AlarmCode.GATEWAY_LOST);
+        assertThat(interlock
+                        .getState()
+                        .findAlarm(AlarmCode.GATEWAY_LOST, Alarm.NO_STATION)
+                        .elements())
+                .contains("g2");
+
+        interlock.connectStations();
+        scanGrid();
+
+        assertThat(interlock.getState().getListedAlarms())
+                .map(Alarm::state)
+                .containsExactly(Alarm.State.WITHDRAWN, Alarm.State.WITHDRAWN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CLOSED, The section was live", "FAULTY, The section may have been live", "OPEN, "})
+    void warnsOfAHoldOnASectionThatIsNotDead(PointValue position, String expectedStart) {
+        interlock.changePoint("Q9", position);
+
+        Tag hold = (Tag)
+                interlock.submitRequest("alice", new Request.AddTag(null, TagKind.HOLD, null, "feeder", null, "crew"));
+
+        assertThat(hold.liveWarning())
+                .isEqualTo(
+                        expectedStart == null
+                                ? null
+                                : expectedStart + " when this hold was placed. A hold does not isolate or earth it.");
+    }
+
+    @Test
+    void neverShowsASuspendedSensorAsDead() {
+        interlock.applyChange(new AdminAction.SuspendSensor("V", 60));
+
+        assertThat(getStatus("V"))
+                .extracting(PointStatus::reading, PointStatus::ignoredReading)
+                .containsExactly(Reading.BAD_QUALITY, Reading.DEAD);
+    }
+
+    private List<Movement> listArchivedMovements() {
+        InterlockState replayed = new InterlockState(interlock.getModels());
+        return interlock.getEntries().stream()
+                .flatMap(entry -> replayed.applyEntry(entry, entry.term()).events().stream())
+                .map(Event::resource)
+                .filter(Movement.class::isInstance)
+                .map(Movement.class::cast)
+                .toList();
     }
 
     private void scanGrid() {

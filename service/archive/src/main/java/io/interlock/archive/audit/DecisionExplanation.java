@@ -5,6 +5,7 @@ import io.interlock.archive.History;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PointStatus;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
@@ -64,7 +65,8 @@ public record DecisionExplanation(
         Map<String, Reading> readings = new LinkedHashMap<>();
         for (int point = 0; point < model.getPoints().size(); point++) {
             if (model.getPointStation(point) == station) {
-                readings.put(model.getPoints().getId(point), state.getTopology().getReading(point));
+                readings.put(
+                        model.getPoints().getId(point), PointStatus.getPublishedReading(state.getTopology(), point));
             }
         }
         return new Replay(

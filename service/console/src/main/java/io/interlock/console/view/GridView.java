@@ -4,6 +4,7 @@ import io.interlock.core.api.LastKnownValue;
 import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.PointStatus;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.StationLink;
@@ -12,6 +13,7 @@ import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.supervision.Circuits;
 import io.interlock.core.topology.Coloring;
 import io.interlock.core.topology.SectionColor;
 import io.interlock.core.topology.TopologyState;
@@ -50,6 +52,7 @@ public final class GridView {
     private final long inDoubtCount;
     private final long unacknowledgedAlarmCount;
     private final int[] tripCounts;
+    private final Map<Integer, Long> tripTimesMsByDevice = new HashMap<>();
     private @Nullable GridSummary summary;
 
     public GridView(InterlockState state) {
@@ -80,7 +83,7 @@ public final class GridView {
         pendingOverrideCount = state.getOverrides().stream()
                 .filter(override -> override.state() == RuleOverride.State.REQUESTED)
                 .count();
-        unacknowledgedAlarmCount = state.getAlarms().stream()
+        unacknowledgedAlarmCount = state.getListedAlarms().stream()
                 .filter(alarm -> alarm.acknowledgedBy() == null)
                 .count();
         tripCounts = new int[links.size()];
@@ -88,6 +91,7 @@ public final class GridView {
             OpenSwitch open = topology.getReading(device) == Reading.CLOSED ? null : state.findOpenSwitch(device);
             if (open != null && open.cause() == OpenSwitch.Cause.TRIPPED) {
                 tripCounts[model.getPointStation(device)]++;
+                tripTimesMsByDevice.put(device, open.openedAtWallTimeMs());
             }
         }
     }
@@ -163,9 +167,15 @@ public final class GridView {
         Map<String, Reading> readings = new LinkedHashMap<>();
         Map<String, LastKnownValue> lastKnown = new LinkedHashMap<>();
         List<String> sensorsOutOfService = new ArrayList<>();
+        List<StationColoring.Trip> trips = new ArrayList<>();
         for (int point : model.getStationPoints(station)) {
+            Long tripTimeMs = tripTimesMsByDevice.get(point);
+            if (tripTimeMs != null) {
+                trips.add(new StationColoring.Trip(
+                        model.getPoints().getId(point), Circuits.describeCircuit(model, point), tripTimeMs));
+            }
             lastKnown.computeIfAbsent(model.getPoints().getId(point), id -> lastKnownByPoint.get(point));
-            readings.put(model.getPoints().getId(point), topology.getReading(point));
+            readings.put(model.getPoints().getId(point), PointStatus.getPublishedReading(topology, point));
             if (!model.isSwitch(point) && topology.isOutOfService(point)) {
                 sensorsOutOfService.add(model.getPoints().getId(point));
             }
@@ -186,7 +196,8 @@ public final class GridView {
                 sensorsOutOfService,
                 lastKnown,
                 tagSections,
-                shadowStations.contains(stationId));
+                shadowStations.contains(stationId),
+                trips);
     }
 
     private GridSummary getSummary() {

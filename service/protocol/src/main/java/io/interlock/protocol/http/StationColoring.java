@@ -27,7 +27,11 @@ public record StationColoring(
         List<String> sensorsOutOfService,
         Map<String, LastKnownValue> lastKnown,
         Map<String, String> tagSections,
-        boolean shadow) {
+        boolean shadow,
+        List<Trip> trips) {
+    /** A breaker that is open after a trip. {@code circuit} names its line, transformer or load, or is empty. */
+    public record Trip(String device, String circuit, long wallTimeMs) {}
+
     /** Compares everything but the version and the ages, which change continuously. */
     public boolean hasSameContent(StationColoring other) {
         return link.status() == other.link.status()
@@ -37,6 +41,7 @@ public record StationColoring(
                 && readings.equals(other.readings)
                 && permits.equals(other.permits)
                 && tags.equals(other.tags)
+                && trips.equals(other.trips)
                 && sensorsOutOfService.equals(other.sensorsOutOfService);
     }
 }

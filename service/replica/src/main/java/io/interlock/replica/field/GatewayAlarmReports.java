@@ -2,6 +2,7 @@ package io.interlock.replica.field;
 
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.AlarmChange;
@@ -33,7 +34,8 @@ final class GatewayAlarmReports {
         List<String> elements = List.of(gateway);
         List<AlarmChange> changes = new ArrayList<>();
         Set<Alarm> unreported = new LinkedHashSet<>(listAlarms(state, gateway));
-        for (AlarmCondition condition : conditions) {
+        for (AlarmCondition reported : conditions) {
+            AlarmCondition condition = retainModelPoints(reported, state.getModel());
             AlarmCode code = condition.code();
             String station = condition.station();
             Alarm alarm = state.findAlarm(code, station);
@@ -59,5 +61,18 @@ final class GatewayAlarmReports {
         unreported.forEach(
                 alarm -> changes.add(AlarmChange.createWithdrawal(alarm.code(), alarm.station(), List.of(), elements)));
         return changes;
+    }
+
+    /** The points of a station in the model bound the size of its alarm, whatever a gateway reports. */
+    private static AlarmCondition retainModelPoints(AlarmCondition condition, GridModel model) {
+        int station = model.getStations().findIndex(condition.station());
+        List<String> points = condition.points().stream()
+                .filter(id -> {
+                    int point = model.getPoints().findIndex(id);
+                    return point != IdIndex.ABSENT && model.getPointStation(point) == station;
+                })
+                .toList();
+        return new AlarmCondition(
+                condition.code(), condition.station(), points, condition.message(), condition.alarmId());
     }
 }

@@ -30,6 +30,7 @@ import io.interlock.replica.routing.OperationReceiver;
 import io.interlock.replica.routing.OperationRouter;
 import io.interlock.replica.sequencer.OperationExecutor;
 import io.interlock.replica.sequencer.Sequencer;
+import io.interlock.replica.supervision.MemberMonitor;
 import io.interlock.replica.supervision.ObservationRecorder;
 import io.interlock.replica.supervision.ScanScheduler;
 import io.interlock.replica.supervision.SupervisionMetrics;
@@ -74,6 +75,7 @@ public final class Replica implements LogListener {
     private OperationReceiver receiver = new OperationReceiver(0);
     private @Nullable Sequencer sequencer;
     private Cancellable gridScans = () -> {};
+    private Cancellable memberChecks = () -> {};
     private boolean isLeadershipPublished;
 
     private Replica(ReplicaSettings settings, ReplicaEnvironment environment, PreloadedState preloaded) {
@@ -252,6 +254,7 @@ public final class Replica implements LogListener {
         Sequencer leader = new Sequencer(context, clock, incarnation);
         sequencer = leader;
         gridScans = ScanScheduler.start(context, leader);
+        memberChecks = MemberMonitor.start(context, leader, peerLevels);
         receiver.startExecuting(
                 clock.hasJumped() ? OptionalLong.empty() : OptionalLong.of(state.getTerm()),
                 (senderId, request) -> executor.executeOperation(
@@ -284,6 +287,7 @@ public final class Replica implements LogListener {
         if (sequencer != null) {
             sequencer.close();
             gridScans.cancel();
+            memberChecks.cancel();
             sequencer = null;
             receiver = new OperationReceiver(0);
             isLeadershipPublished = false;

@@ -35,6 +35,12 @@ public final class PeerLevels {
                 .toList();
     }
 
+    /** Returns whether {@code replicaId} has sent a message at or after {@code sinceNs}. */
+    public boolean hasMessageSince(String replicaId, long sinceNs) {
+        Sample sample = sampleByReplica.get(replicaId);
+        return sample != null && sample.receivedNs() - sinceNs >= 0;
+    }
+
     /** Returns whether {@code status} is that of a leader whose members all support {@link FormatLevel#NEWEST}. */
     public boolean canUpgrade(ReplicationStatus status, long nowNs) {
         return status.role() == ReplicationStatus.Role.LEADER

@@ -19,6 +19,7 @@ class GatewayAlarmReportsTest {
     private final TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
             .selectStation("A")
             .addBreaker("Q0", "bus", "bay", Position.OPEN)
+            .addBreaker("Q1", "bus", "bay2", Position.OPEN)
             .buildDefinition());
 
     @Test
@@ -39,6 +40,11 @@ class GatewayAlarmReportsTest {
         interlock.submitRequest("bob", new Request.ClearAlarm(null, id, "test", null));
 
         assertThat(reportPoints("g1", id, "Q0")).isNull();
+    }
+
+    @Test
+    void storesOnlyPointsOfTheStation() {
+        assertThat(reportPoints("g1", null, "Q0", "x".repeat(100_000)).points()).containsExactly("Q0");
     }
 
     private Alarm reportPoints(String gateway, String alarmId, String... points) {

@@ -66,6 +66,32 @@ abstract class AdministrationCases extends AbstractConsoleCases {
     }
 
     @Test
+    void rejectsAnAreaWhileAllStationsIsTicked() {
+        switchUser("admin1");
+        browser.openPage("administration?tab=Users");
+        browser.clickRowButton("operator2", "Change…");
+        browser.typeText("[name=area]", "s3");
+        browser.typeText("[name=justification]", "Smaller area" + Keys.ENTER);
+
+        browser.waitForText("dialog .error-text", "Untick it, or empty the list.");
+    }
+
+    @Test
+    void showsASuspendedSensorAsOutOfServiceInsteadOfItsReading() {
+        switchUser("admin1");
+        browser.searchElement("S17.33.BB1.VT");
+        browser.clickButton("Take out of service…");
+        browser.typeText("[name=justification]", "Fuse failed" + Keys.ENTER);
+        browser.waitForText(".notification", "Proposed");
+        browser.openPage("administration");
+        approveChange("admin2");
+
+        browser.searchElement("S17.33.BB1.VT");
+        browser.waitForText("aside .reading", "out of service Its reading proves nothing.");
+        browser.waitForElement("[data-id='S17.33.BB1.VT'][data-reading=BAD_QUALITY]");
+    }
+
+    @Test
     void fitsTheHeaderInOneRow() {
         browser.waitForText(".status", "stations fresh");
         browser.executeScript("document.querySelector('.user').textContent = 'W'.repeat(80)");

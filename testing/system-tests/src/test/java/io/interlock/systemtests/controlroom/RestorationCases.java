@@ -18,7 +18,14 @@ abstract class RestorationCases extends AbstractConsoleCases {
         browser.waitForElement("tbody:has([data-value=TRIP]):has([data-value=LOADS_LOST])");
         browser.clickButton("Acknowledge all…");
         browser.clickButton("Acknowledge all");
-        browser.waitForText("main h2", "none");
+        browser.waitForText("tr:has([data-value=TRIP]):has([data-value=ACTIVE])", "Acknowledged by operator1");
+        browser.waitForText("tr:has([data-value=TRIP])", "S15.33.F1.Q0 (load ");
+        browser.saveScreenshot("acknowledged-alarms");
+        browser.openPage("station?id=S15");
+        browser.waitForElement(".symbol.tripped[data-id='S15.33.F2.Q0']");
+        browser.waitForText("aside .trips", "S15.33.F2.Q0 (load ");
+        browser.saveScreenshot("station-trips");
+        browser.openPage("alarms");
         browser.clickButton("Uncommanded movements");
         browser.waitForText("tbody", "OPEN S15.33.F2.Q0");
         browser.saveScreenshot("uncommanded-movements");
@@ -36,6 +43,8 @@ abstract class RestorationCases extends AbstractConsoleCases {
         runOrder();
         browser.openPage("grid");
         browser.waitForElement(".markers [data-id=S15][data-state=ENERGIZED]:not(:has(.trip-mark))");
+        browser.openPage("alarms?text=s15.");
+        browser.waitForText("main h2", "none");
     }
 
     @Test
@@ -47,6 +56,8 @@ abstract class RestorationCases extends AbstractConsoleCases {
             browser.clickElement(".station-group[data-key=SILENT] summary");
             browser.waitForElement(".station-group a[href$='id=S19']");
 
+            browser.openPage("alarms?code=LINK_LOST&text=S19");
+            browser.waitForElement("tr:has([data-value=MEDIUM]):has([data-value=ACTIVE])");
             browser.openPage("alarms?code=VOLTAGE_CONTRADICTS_TOPOLOGY");
             browser.clickButton("Acknowledge…");
             browser.clickButton("Acknowledge");
@@ -60,6 +71,11 @@ abstract class RestorationCases extends AbstractConsoleCases {
             cluster.updateField("/sensors/S18.33.BB1.VT", "{'kv': 33}");
             cluster.updateField("/stations/S19", "{'silent': false}");
         }
+        browser.openPage("alarms?code=LINK_LOST&text=S19");
+        browser.waitForElement("tr:has([data-value=RETURNED])");
+        browser.clickButton("Acknowledge…");
+        browser.clickButton("Acknowledge");
+        browser.waitForText("main h2", "none");
     }
 
     private void signClearing() {

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,21 @@ class UpCommandTest {
     }
 
     @Test
+    void keepsTheVerificationsOfSimulatedIec104StationsWhenResumed() throws IOException {
+        startCluster("--iec104-stations", 2);
+        for (String user : List.of("operator1", "operator2")) {
+            Response reply = sendRequest("POST", 0, "/v1/points/A.Q8/verify", user, "{'justification': 'site test'}");
+            assertThat(reply.status()).as(reply.body()).isEqualTo(200);
+        }
+        stopCluster();
+
+        startCluster("--iec104-stations", 2);
+
+        assertThat(sendRequest("GET", 0, "/v1/points/A.Q8", "operator1", "").getText("/verified"))
+                .isEqualTo("true");
+    }
+
+    @Test
     void namesBadInputAndCreatesNothing() throws IOException {
         Path rulesFile =
                 Files.writeString(directory.resolve("rules.json"), "{\"modes\": {\"LOAD_INTERUPTION\": \"LOCKED\"}}");
@@ -147,19 +163,22 @@ class UpCommandTest {
                 .doesNotContain("admin1");
     }
 
-    private void startCluster() throws IOException {
+    private void startCluster(Object... furtherArguments) throws IOException {
         Path logFile = directory.resolve("up.log");
         Path file = clusterDirectory.resolve("cluster.json");
-        process = Cli.createProcessBuilder(
-                        "up",
-                        "--model",
-                        modelFile,
-                        "--directory",
-                        clusterDirectory,
-                        "--stations-per-process",
-                        2,
-                        "--update-rate",
-                        500)
+        process = Cli.createProcessBuilder(Stream.concat(
+                                Stream.of(
+                                        "up",
+                                        "--model",
+                                        modelFile,
+                                        "--directory",
+                                        clusterDirectory,
+                                        "--stations-per-process",
+                                        2,
+                                        "--update-rate",
+                                        500),
+                                Stream.of(furtherArguments))
+                        .toArray())
                 .redirectOutput(logFile.toFile())
                 .start();
         waitUntil(() -> Files.exists(file), exists -> exists || !process.isAlive());
@@ -168,10 +187,14 @@ class UpCommandTest {
     }
 
     private Response postJson(int replicaIndex, String path, String body) {
+        return sendRequest("POST", replicaIndex, path, "operator1", body);
+    }
+
+    private Response sendRequest(String method, int replicaIndex, String path, String user, String body) {
         return RawHttp.sendUntilAnswered(
-                "POST",
+                method,
                 clusterFile.at("/replicas/" + replicaIndex + "/url").asText() + path,
-                clusterFile.at("/users/operator1/token").asText(),
+                clusterFile.at("/users/" + user + "/token").asText(),
                 body);
     }
 }

@@ -55,7 +55,7 @@ final class AuditText {
         lines.add("%s: %s %s, requested by %s at %s, on network version %d"
                 .formatted(
                         decision.outcome(),
-                        decision.action(),
+                        decision.action().formatCommand(decision.synchronize()),
                         decision.device(),
                         decision.user(),
                         Instant.ofEpochMilli(decision.wallTimeMs()),
@@ -99,7 +99,12 @@ final class AuditText {
     private static String formatPermit(Permit permit) {
         return "%s %s (%s %s, held by %s) %s"
                 .formatted(
-                        permit.id(), permit.state(), permit.action(), permit.device(), permit.holder(), permit.detail())
+                        permit.id(),
+                        permit.state(),
+                        permit.action().formatCommand(permit.synchronize()),
+                        permit.device(),
+                        permit.holder(),
+                        permit.detail())
                 .strip();
     }
 

@@ -5,8 +5,9 @@ import io.interlock.cli.Subcommand;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Permit;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,13 +17,20 @@ import picocli.CommandLine.ScopeType;
 
 /** Lists, acknowledges and clears alarms. */
 @AutoService(Subcommand.class)
-@Command(name = "alarms", description = "List, acknowledge or clear the active alarms.")
+@Command(name = "alarms", description = "List, acknowledge or clear the alarms that are active or unacknowledged.")
 public final class AlarmsCommand extends ClientCommand {
-    private static final Table<Alarm> ALARMS = new Table<Alarm>()
+    static final Table<Alarm> ALARMS = new Table<Alarm>()
             .addColumn("ALARM", Alarm::id)
+            .addColumn("PRIORITY", alarm -> alarm.code().getPriority())
             .addColumn("CODE", Alarm::code)
             .addColumn("STATION", Alarm::station)
-            .addColumn("STATE", Alarm::state)
+            .addColumn("STATE", alarm -> alarm.state() == Alarm.State.WITHDRAWN ? "RETURNED" : alarm.state())
+            .addColumn("RAISED", alarm -> Instant.ofEpochMilli(alarm.raisedAtWallTimeMs()))
+            .addColumn(
+                    "CLEARED",
+                    alarm -> alarm.clearedAtWallTimeMs() == null
+                            ? null
+                            : Instant.ofEpochMilli(alarm.clearedAtWallTimeMs()))
             .addColumn("ACKNOWLEDGED BY", Alarm::acknowledgedBy)
             .addColumn(
                     "SIGNED BY",
@@ -32,7 +40,10 @@ public final class AlarmsCommand extends ClientCommand {
             .addColumn("MESSAGE", Alarm::message)
             .addColumn(
                     "CONCERNS",
-                    alarm -> Stream.concat(alarm.points().stream(), alarm.elements().stream())
+                    alarm -> alarm.listSubjects().stream()
+                            .map(id -> alarm.circuits().containsKey(id)
+                                    ? id + " (" + alarm.circuits().get(id) + ")"
+                                    : id)
                             .toList());
 
     @Option(
@@ -55,7 +66,14 @@ public final class AlarmsCommand extends ClientCommand {
                 .addParameter("code", code)
                 .addParameter("station", station)
                 .build();
-        return printTable(session -> session.getSupervision().listAlarms(filters), ALARMS);
+        return printTable(
+                session -> session.getSupervision()
+                        .listAlarmSummary(filters)
+                        .thenApply(alarms -> alarms.stream()
+                                .sorted(Comparator.comparing(
+                                        alarm -> alarm.code().getPriority()))
+                                .toList()),
+                ALARMS);
     }
 
     @Command(name = "acknowledge", description = "Acknowledge one alarm.")

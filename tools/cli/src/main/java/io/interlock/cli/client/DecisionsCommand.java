@@ -32,7 +32,9 @@ public final class DecisionsCommand extends ClientCommand {
             .addColumn("DECISION", row -> row.decision().decisionId())
             .addColumn("TIME", row -> Instant.ofEpochMilli(row.decision().wallTimeMs()))
             .addColumn("USER", row -> row.decision().user())
-            .addColumn("ACTION", row -> row.decision().action())
+            .addColumn(
+                    "ACTION",
+                    row -> row.decision().action().formatCommand(row.decision().synchronize()))
             .addColumn("DEVICE", row -> row.decision().device())
             .addColumn("OUTCOME", row -> row.decision().outcome())
             .addColumn("PERMIT NOW", Row::permitState)

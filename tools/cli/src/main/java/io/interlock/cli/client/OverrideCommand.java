@@ -18,7 +18,7 @@ public final class OverrideCommand extends ClientCommand {
     private static final Table<RuleOverride> OVERRIDES = new Table<RuleOverride>()
             .addColumn("OVERRIDE", RuleOverride::id)
             .addColumn("STATE", RuleOverride::state)
-            .addColumn("ACTION", RuleOverride::action)
+            .addColumn("ACTION", override -> override.action().formatCommand(override.synchronize()))
             .addColumn("DEVICE", RuleOverride::device)
             .addColumn(
                     "RULES",

@@ -37,7 +37,11 @@ public final class PointsCommand extends ClientCommand {
                     point -> (point.verified() && point.signedBy().isEmpty()) ? "(relayed command)" : point.signedBy());
     private static final Table<PointStatus> STATUS = new Table<PointStatus>()
             .addColumn("POINT", PointStatus::id)
-            .addColumn("READING", PointStatus::reading)
+            .addColumn(
+                    "READING",
+                    point -> point.ignoredReading() == null
+                            ? point.reading()
+                            : "OUT OF SERVICE (ignored: " + point.ignoredReading() + ")")
             .addColumn("LAST KNOWN", point -> describeLastKnown(point.lastKnown()))
             .addColumn("VERIFIED", PointStatus::verified)
             .addColumn("SUSPECTED", PointStatus::suspected);

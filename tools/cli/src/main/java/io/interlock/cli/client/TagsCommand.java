@@ -29,7 +29,8 @@ public final class TagsCommand extends ClientCommand {
                             .filter(Objects::nonNull)
                             .toList())
             .addColumn("OWNERS", tag -> tag.owners().isEmpty() ? "(removed)" : tag.owners())
-            .addColumn("NOTE", Tag::note);
+            .addColumn("NOTE", Tag::note)
+            .addColumn("WARNING", tag -> tag.warning() == null ? tag.liveWarning() : tag.warning());
 
     @Override
     public Integer call() {

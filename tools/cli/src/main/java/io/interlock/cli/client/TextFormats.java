@@ -17,7 +17,7 @@ final class TextFormats {
     static final Table<Permit> PERMITS = new Table<Permit>()
             .addColumn("PERMIT", Permit::id)
             .addColumn("STATE", Permit::state)
-            .addColumn("ACTION", Permit::action)
+            .addColumn("ACTION", permit -> permit.action().formatCommand(permit.synchronize()))
             .addColumn("DEVICE", Permit::device)
             .addColumn("HOLDER", Permit::holder)
             .addColumn("DETAIL", Permit::detail);
@@ -28,7 +28,7 @@ final class TextFormats {
         String headline = "%s: %s %s (decision %s at version %d%s)"
                 .formatted(
                         decision.outcome(),
-                        decision.action(),
+                        decision.action().formatCommand(decision.synchronize()),
                         decision.device(),
                         decision.decisionId(),
                         decision.networkVersion(),

@@ -21,7 +21,7 @@ public record AlarmChange(
         return new AlarmChange(code, station, points, elements, message);
     }
 
-    /** Returns a change that ends the alarm if it removes the last element, or leaves neither a point nor an element. */
+    /** Returns a change that ends the alarm if it leaves neither a point nor an element, or no reporting gateway. */
     public static AlarmChange createWithdrawal(
             AlarmCode code, String station, List<String> points, List<String> elements) {
         return new AlarmChange(code, station, points, elements, null);

@@ -104,9 +104,15 @@ public sealed interface EntryContent {
     @SinceLevel(3)
     record UnconfirmedEvents(String station, List<ObjectEvent> events) implements EntryContent {}
 
-    /** The findings of a scan that differ from the previous ones, and the alarms that follow. */
+    /** The findings of a scan that differ from the previous ones, and the alarms that follow.
+     *
+     * @param settledSwitches the switches at rest that have a trip alarm to end, or a last movement to archive
+     */
     @SinceLevel(2)
-    record Findings(List<StationFindings> stations, List<AlarmChange> alarms) implements EntryContent {}
+    record Findings(
+            List<StationFindings> stations,
+            List<AlarmChange> alarms,
+            @SinceLevel(3) List<String> settledSwitches) implements EntryContent {}
 
     /** The observations of movements up to the one with {@code lastSequence}. */
     @SinceLevel(2)

@@ -1,7 +1,5 @@
 package io.interlock.core.state.supervision;
 
-import static java.util.Objects.requireNonNull;
-
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.model.GridModel;
@@ -12,12 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The active alarms. There is at most one for each code and station, which bounds the table, also in a blackout. */
+/** The listed alarms. There is at most one for each code and station, which bounds the table, also in a blackout. */
 public final class AlarmTable {
-    private static final int MAX_IDS_PER_ALARM = 1_000;
 
     private final CopyOnWriteMap<Key, Alarm> alarms;
 
@@ -28,9 +24,9 @@ public final class AlarmTable {
         }
     }
 
-    AlarmTable(List<Alarm> active) {
+    AlarmTable(List<Alarm> listed) {
         this(new CopyOnWriteMap<>());
-        active.forEach(this::storeAlarm);
+        listed.forEach(this::storeAlarm);
     }
 
     private AlarmTable(CopyOnWriteMap<Key, Alarm> alarms) {
@@ -41,23 +37,33 @@ public final class AlarmTable {
         return new AlarmTable(alarms.copy());
     }
 
-    /** Returns the alarms ordered by code and station. */
-    public List<Alarm> getAlarms() {
+    /** Returns the active alarms and the unacknowledged ones that have returned to normal, ordered by code and station. */
+    public List<Alarm> getListedAlarms() {
         return alarms.getValues();
     }
 
-    public @Nullable Alarm findAlarm(AlarmCode code, String station) {
-        return alarms.findValue(new Key(code, station));
+    /** Returns the active alarms, ordered by code and station. */
+    public List<Alarm> getAlarms() {
+        return alarms.getValues().stream()
+                .filter(alarm -> alarm.state() == Alarm.State.ACTIVE)
+                .toList();
     }
 
-    /** Applies {@code changes} in order, and emits one event for each alarm that they changed. */
-    void applyChanges(List<AlarmChange> changes, Supplier<String> idSupplier, Transaction transaction) {
+    /** Returns null unless the alarm is active. */
+    public @Nullable Alarm findAlarm(AlarmCode code, String station) {
+        Alarm alarm = alarms.findValue(new Key(code, station));
+        return alarm != null && alarm.state() == Alarm.State.ACTIVE ? alarm : null;
+    }
+
+    /** Applies the alarm changes of {@code transaction} in order, and emits one event for each alarm that they changed. */
+    void applyChanges(GridModel model, Supplier<String> idSupplier, Transaction transaction) {
+        if (transaction.getAlarmChanges().isEmpty()) {
+            return;
+        }
+        AlarmTransitions transitions = new AlarmTransitions(model, transaction, idSupplier);
         Map<String, Alarm> changedById = new LinkedHashMap<>();
-        for (AlarmChange change : changes) {
-            Alarm previous = findAlarm(change.code(), change.station());
-            Alarm next = change.message() == null
-                    ? reduceAlarm(previous, change)
-                    : extendAlarm(previous, change, idSupplier, transaction);
+        for (AlarmChange change : transaction.getAlarmChanges()) {
+            Alarm next = transitions.applyChange(alarms.findValue(new Key(change.code(), change.station())), change);
             if (next != null) {
                 storeAlarm(next);
                 changedById.put(next.id(), next);
@@ -66,7 +72,7 @@ public final class AlarmTable {
         changedById.values().forEach(transaction::emitEvent);
     }
 
-    /** Replaces the value of an active alarm. */
+    /** Replaces the value of a listed alarm. */
     public void applyAlarm(Alarm alarm, Transaction transaction) {
         storeAlarm(alarm);
         transaction.emitEvent(alarm);
@@ -74,64 +80,14 @@ public final class AlarmTable {
 
     /** Withdraws the alarms of the stations that {@code model} lacks. */
     void retainStations(GridModel model, Transaction transaction) {
-        getAlarms().stream()
-                .filter(alarm -> model.getStations().findIndex(alarm.station()) == IdIndex.ABSENT)
-                .forEach(alarm -> applyAlarm(markWithdrawn(alarm), transaction));
-    }
-
-    /** Returns null if nothing changes. Otherwise the alarm has content that no operator has acknowledged or signed. */
-    private static @Nullable Alarm extendAlarm(
-            @Nullable Alarm previous, AlarmChange change, Supplier<String> idSupplier, Transaction transaction) {
-        if (previous != null
-                && previous.message().equals(change.message())
-                && previous.points().containsAll(change.points())
-                && previous.elements().containsAll(change.elements())) {
-            return null;
-        }
-        return new Alarm(
-                previous == null ? idSupplier.get() : previous.id(),
-                change.code(),
-                Alarm.State.ACTIVE,
-                change.station(),
-                mergeIds(previous == null ? List.of() : previous.points(), change.points()),
-                mergeIds(previous == null ? List.of() : previous.elements(), change.elements()),
-                requireNonNull(change.message()),
-                previous == null ? transaction.getWallTimeMs() : previous.raisedAtWallTimeMs(),
-                transaction.getVersion(),
-                null,
-                List.of());
-    }
-
-    /** Returns null if nothing changes. */
-    private static @Nullable Alarm reduceAlarm(@Nullable Alarm previous, AlarmChange change) {
-        if (previous == null) {
-            return null;
-        }
-        Alarm next = previous.withSubjects(
-                removeIds(previous.points(), change.points()), removeIds(previous.elements(), change.elements()));
-        if (next.elements().isEmpty()
-                && (next.points().isEmpty() || !previous.elements().isEmpty())) {
-            return markWithdrawn(previous);
-        }
-        return next.equals(previous) ? null : next;
-    }
-
-    private static Alarm markWithdrawn(Alarm alarm) {
-        return alarm.withState(Alarm.State.WITHDRAWN, alarm.acknowledgedBy(), alarm.attestations());
-    }
-
-    private static List<String> mergeIds(List<String> ids, List<String> added) {
-        return Stream.concat(ids.stream(), added.stream())
-                .distinct()
-                .limit(MAX_IDS_PER_ALARM)
-                .toList();
-    }
-
-    private static List<String> removeIds(List<String> ids, List<String> removed) {
-        return ids.stream().filter(id -> !removed.contains(id)).toList();
+        getListedAlarms().stream()
+                .filter(alarm -> !alarm.station().equals(Alarm.NO_STATION)
+                        && model.getStations().findIndex(alarm.station()) == IdIndex.ABSENT)
+                .forEach(alarm ->
+                        applyAlarm(alarm.withState(Alarm.State.WITHDRAWN, alarm.attestations(), null), transaction));
     }
 
     private void storeAlarm(Alarm alarm) {
-        alarms.setValue(new Key(alarm.code(), alarm.station()), alarm.state() == Alarm.State.ACTIVE ? alarm : null);
+        alarms.setValue(new Key(alarm.code(), alarm.station()), alarm.isListed() ? alarm : null);
     }
 }

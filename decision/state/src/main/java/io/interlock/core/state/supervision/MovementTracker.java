@@ -10,6 +10,7 @@ import io.interlock.core.api.StationLink;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.table.NetworkTables;
@@ -27,18 +28,13 @@ final class MovementTracker {
 
     /** Twice the time of a large general interrogation at 9.6 kbit/s, behind which events wait. */
     private static final long MAX_EVENT_DELAY_MS = 15_000;
-    /** The archive never expires, so a chattering contact must not fill it. The telemetry history has every change. */
-    private static final RateLimit DEVICE_LIMIT = new RateLimit(10_000, 30);
-
-    private static final long GRID_LIMIT_INTERVAL_MS = 2;
-    private static final long MIN_GRID_BURST_COUNT = 1_000;
 
     private final Supervision supervision;
     private final NetworkTables tables;
     private final GridModel model;
     private final Transaction transaction;
     private final AddressMonitor addresses;
-    private final RateLimit gridLimit;
+    private final MovementLimits limits;
     /** By device. These have already left the permit table. */
     private final Map<String, Permit> completedPermits = new HashMap<>();
 
@@ -48,7 +44,7 @@ final class MovementTracker {
         this.transaction = transaction;
         model = tables.grid().getModel();
         addresses = new AddressMonitor(supervision, tables, transaction);
-        gridLimit = new RateLimit(GRID_LIMIT_INTERVAL_MS, Math.max(MIN_GRID_BURST_COUNT, model.getSwitchCount()));
+        limits = new MovementLimits(supervision, model, transaction.getLogTimeMs());
     }
 
     void trackTransaction() {
@@ -151,19 +147,17 @@ final class MovementTracker {
                 logTimeMs,
                 history.omittedCount());
         boolean isTrip = isPossibleTrip(model.getSwitchKind(device), action, cause);
+        boolean isWithinLimits = limits.hasToken(history);
         if (isTrip) {
-            raiseTripAlarm(AlarmCode.TRIP, movement, "opened without a command");
+            boolean isChattering = (!isWithinLimits || history.omittedCount() > 0) && !history.isAtRest(logTimeMs);
+            raiseTripAlarm(AlarmCode.TRIP, device, isChattering, "opened without a command");
             if (logTimeMs < history.repeatedTripUntilMs()) {
                 raiseTripAlarm(
                         AlarmCode.REPEATED_TRIP,
-                        movement,
+                        device,
+                        isChattering,
                         "tripped again after reclosing, so the fault may be permanent");
             }
-        }
-        boolean isWithinLimits = DEVICE_LIMIT.hasToken(history.rateLimitMs(), logTimeMs)
-                && gridLimit.hasToken(supervision.movementRateLimitMs, logTimeMs);
-        if (isWithinLimits) {
-            supervision.movementRateLimitMs = gridLimit.takeToken(supervision.movementRateLimitMs, logTimeMs);
         }
         if (isWithinLimits || permit != null) {
             transaction.emitEvent(movement);
@@ -176,9 +170,7 @@ final class MovementTracker {
                         null,
                         movement,
                         isTrip ? logTimeMs + REPEATED_TRIP_INTERVAL_MS : history.repeatedTripUntilMs(),
-                        isWithinLimits
-                                ? DEVICE_LIMIT.takeToken(history.rateLimitMs(), logTimeMs)
-                                : history.rateLimitMs(),
+                        isWithinLimits ? limits.takeToken(history) : history.rateLimitMs(),
                         (isWithinLimits || permit != null) ? 0 : history.omittedCount() + 1,
                         null));
         supervision.pilot.countMovement(movement.station());
@@ -188,12 +180,21 @@ final class MovementTracker {
         return kind == SwitchKind.BREAKER && action == Action.OPEN && cause == Movement.Cause.UNCOMMANDED;
     }
 
-    private void raiseTripAlarm(AlarmCode code, Movement trip, String predicate) {
-        Alarm active = supervision.getAlarms().findAlarm(code, trip.station());
-        if (active == null || !active.points().contains(trip.device())) {
-            transaction.raiseAlarm(
-                    code, trip.station(), List.of(trip.device()), List.of(), "These breakers " + predicate + ".");
+    /** Further trips of a chattering breaker do not renew its alarm, which bounds the events in the archive. */
+    private void raiseTripAlarm(AlarmCode code, int device, boolean isChattering, String predicate) {
+        ModelDefinition.Switch breaker = model.getSwitch(device);
+        boolean hasLifeCycle = transaction.getFormatLevel() >= Alarm.LIFE_CYCLE_LEVEL;
+        Alarm active = supervision.getAlarms().findAlarm(code, breaker.station());
+        if (active != null && (isChattering || !hasLifeCycle) && active.points().contains(breaker.id())) {
+            return;
         }
+        String subject = "These breakers";
+        if (hasLifeCycle) {
+            String circuit = Circuits.describeCircuit(model, device);
+            subject = "The " + model.describePoint(device) + (circuit.isEmpty() ? "" : " (" + circuit + ")");
+        }
+        transaction.raiseAlarm(
+                code, breaker.station(), List.of(breaker.id()), List.of(), subject + " " + predicate + ".");
     }
 
     private @Nullable Permit findPermit(int device, Action action) {

@@ -23,6 +23,24 @@ public record PointHistory(
         long rateLimitMs,
         long omittedCount,
         @Nullable String releasedBy) {
+    /** The off-delay of a trip alarm, which keeps a chattering breaker from ending and raising it again and again. */
+    private static final long REST_TIME_MS = 2_000;
+
+    boolean isAtRest(long logTimeMs) {
+        return lastMovement == null || logTimeMs - lastMovement.logTimeMs() >= REST_TIME_MS;
+    }
+
+    /** Returns the last movement if the rate limit has kept it from the archive, or else null. */
+    @Nullable
+    Movement findUnarchivedMovement() {
+        return omittedCount > 0 ? lastMovement : null;
+    }
+
+    PointHistory markArchived(long newRateLimitMs) {
+        return new PointHistory(
+                point, lastKnown, lastKnownLogTimeMs, lastMovement, repeatedTripUntilMs, newRateLimitMs, 0, releasedBy);
+    }
+
     PointHistory withReleasedBy(@Nullable String user) {
         return new PointHistory(
                 point,

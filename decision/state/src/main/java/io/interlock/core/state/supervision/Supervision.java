@@ -83,7 +83,7 @@ public final class Supervision {
 
     public Snapshot createSnapshot() {
         return new Snapshot(
-                alarms.getAlarms(),
+                alarms.getListedAlarms(),
                 points.getHistories(),
                 movementRateLimitMs,
                 evidence.getValues(),
@@ -102,6 +102,11 @@ public final class Supervision {
 
     public @Nullable Movement findLastMovement(int device) {
         return points.getHistory(device).lastMovement();
+    }
+
+    /** Returns the last movement of {@code device} if the rate limit has kept it from the archive so far, or else null. */
+    public @Nullable Movement findUnarchivedMovement(int device) {
+        return points.getHistory(device).findUnarchivedMovement();
     }
 
     /** Returns the last known value that was reported for {@code point}, however old. */
@@ -127,8 +132,7 @@ public final class Supervision {
     }
 
     public StationFindings getFindings(String station) {
-        return requireNonNullElse(
-                findings.findValue(station), new StationFindings(station, List.of(), List.of(), List.of(), List.of()));
+        return requireNonNullElse(findings.findValue(station), StationFindings.ofGateways(station, List.of()));
     }
 
     public AddressEvidence getEvidence(String station) {
@@ -171,7 +175,14 @@ public final class Supervision {
                         .toList();
     }
 
-    public void storeFindings(List<StationFindings> changed) {
+    public void applyFindings(EntryContent.Findings content, NetworkTables tables, Transaction transaction) {
+        storeFindings(content.stations());
+        content.alarms().forEach(transaction::changeAlarm);
+        SettledSwitches settled = new SettledSwitches(this, tables, transaction.getLogTimeMs());
+        content.settledSwitches().forEach(id -> settled.settleSwitch(id, transaction));
+    }
+
+    private void storeFindings(List<StationFindings> changed) {
         changed.forEach(value -> findings.setValue(value.station(), value));
     }
 
@@ -230,9 +241,16 @@ public final class Supervision {
                     .forEach(command -> commands.setValue(command.station(), null));
         }
         new MovementTracker(this, tables, transaction).trackTransaction();
-        alarms.applyChanges(transaction.getAlarmChanges(), alarmIdSupplier, transaction);
+        alarms.applyChanges(model, alarmIdSupplier, transaction);
         if (isModelChanged) {
             alarms.retainStations(model, transaction);
+            if (transaction.getFormatLevel() >= Alarm.LIFE_CYCLE_LEVEL) {
+                findings.getValues().stream()
+                        .map(StationFindings::station)
+                        .filter(station -> !station.equals(Alarm.NO_STATION)
+                                && model.getStations().findIndex(station) == IdIndex.ABSENT)
+                        .forEach(station -> findings.setValue(station, null));
+            }
         }
     }
 

@@ -38,6 +38,7 @@ enum EventType {
     COMMISSIONING,
     COLORS,
     LINK,
+    SYSTEM_ALARM,
     OVERVIEW,
     STATION,
     /** The few logged events that a console must show on every page. */
@@ -65,7 +66,7 @@ enum EventType {
             case Observation observation -> OBSERVATION;
             case StationCommissioning progress when progress.points().isEmpty() -> COMMISSIONING;
             case SwitchingOrder order -> ORDER;
-            case Alarm alarm -> ALARM;
+            case Alarm alarm -> alarm.code().isSystem() ? SYSTEM_ALARM : ALARM;
             case AdminChange change -> CHANGE;
             default -> null;
         };

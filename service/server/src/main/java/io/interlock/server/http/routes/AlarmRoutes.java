@@ -7,11 +7,9 @@ import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.AlarmList;
 import io.interlock.core.api.Request;
-import io.interlock.server.http.routing.Content;
-import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The alarm list. */
 final class AlarmRoutes {
@@ -19,10 +17,17 @@ final class AlarmRoutes {
 
     static List<Route> createRoutes(RouteContext context) {
         return List.of(
-                Route.define(GET, "/v1/alarms", "List the active alarms, by code and station")
-                        .addQueryParameter("code", "An alarm code.")
-                        .addQueryParameter("station", NameFilters.STATION_HELP)
-                        .replyWithList(Alarm.class, exchange -> listAlarms(context, exchange)),
+                defineList(
+                        context,
+                        "/v1/alarms",
+                        "List the active alarms of the grid, by code and station",
+                        alarm -> alarm.state() == Alarm.State.ACTIVE
+                                && !alarm.code().isSystem()),
+                defineList(
+                        context,
+                        "/v1/alarm-summary",
+                        "List all active or unacknowledged alarms, system alarms included",
+                        alarm -> true),
                 Route.define(GET, "/v1/alarms/{alarmId}", "Get an active or ended alarm")
                         .replyWith(
                                 Alarm.class, exchange -> context.readArchivedResource(exchange, "alarm", Alarm.class)),
@@ -43,13 +48,20 @@ final class AlarmRoutes {
                         Alarm.class));
     }
 
-    private static CompletableFuture<Content> listAlarms(RouteContext context, Exchange exchange) {
-        AlarmCode code = exchange.parseEnumParameter("code", AlarmCode.class);
-        return context.readFilteredState(
-                exchange,
-                (state, filters) -> state.getAlarms().stream()
-                        .filter(alarm -> (code == null || alarm.code() == code)
-                                && (filters.station() == null || alarm.station().equals(filters.station())))
-                        .toList());
+    private static Route defineList(RouteContext context, String path, String summary, Predicate<Alarm> selector) {
+        return Route.define(GET, path, summary)
+                .addQueryParameter("code", "An alarm code.")
+                .addQueryParameter("station", NameFilters.STATION_HELP)
+                .replyWithList(Alarm.class, exchange -> {
+                    AlarmCode code = exchange.parseEnumParameter("code", AlarmCode.class);
+                    return context.readFilteredState(
+                            exchange,
+                            (state, filters) -> state.getListedAlarms().stream()
+                                    .filter(selector)
+                                    .filter(alarm -> (code == null || alarm.code() == code)
+                                            && (filters.station() == null
+                                                    || alarm.station().equals(filters.station())))
+                                    .toList());
+                });
     }
 }

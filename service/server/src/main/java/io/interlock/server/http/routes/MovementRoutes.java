@@ -12,6 +12,7 @@ import io.interlock.core.api.Observation;
 import io.interlock.core.api.ObservationPage;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.PilotReport;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.codec.PilotCsv;
 import io.interlock.protocol.http.ApiHeaders;
@@ -26,6 +27,7 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +44,7 @@ final class MovementRoutes {
                         .replyWith(MovementPage.class, exchange -> {
                             Movement.Cause cause = exchange.parseEnumParameter("cause", Movement.Cause.class);
                             return parseQuery(context, exchange)
-                                    .thenCompose(query -> context.readArchive(
-                                            exchange, archive -> archive.searchMovements(query, cause)));
+                                    .thenCompose(query -> searchMovements(context, exchange, query, cause));
                         }),
                 addScope(Route.define(
                                 GET,
@@ -77,6 +78,23 @@ final class MovementRoutes {
                                                         ApiHeaders.CSV,
                                                         Buffer.buffer(
                                                                 PilotCsv.formatReport(state.createPilotReport()))))));
+    }
+
+    /** The history of one switch ends on its position even before the rate limit lets the last movement be archived. */
+    private static CompletableFuture<Content> searchMovements(
+            RouteContext context, Exchange exchange, SwitchEventQuery query, Movement.@Nullable Cause cause) {
+        String device = query.device();
+        CompletableFuture<Optional<Movement>> unarchived = device == null || query.cursor() != null
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : context.service().queryStateCopy(exchange.getUser().name(), QueryClass.INTERACTIVE, state -> {
+                    int point = state.getModel().getPoints().findIndex(device);
+                    return Optional.ofNullable(
+                            point == IdIndex.ABSENT
+                                    ? null
+                                    : state.getSupervision().findUnarchivedMovement(point));
+                });
+        return unarchived.thenCompose(last ->
+                context.readArchive(exchange, archive -> archive.searchMovements(query, cause, last.orElse(null))));
     }
 
     private static CompletableFuture<?> exportObservations(RouteContext context, Exchange exchange) {

@@ -1,0 +1,31 @@
+package io.interlock.core.state.supervision;
+
+import io.interlock.core.model.GridModel;
+
+/** Limits archived movements. The archive never expires, so a chattering contact must not fill it. The history has every change. */
+final class MovementLimits {
+    private static final RateLimit DEVICE_LIMIT = new RateLimit(10_000, 30);
+    private static final long GRID_LIMIT_INTERVAL_MS = 2;
+    private static final long MIN_GRID_BURST_COUNT = 1_000;
+
+    private final Supervision supervision;
+    private final RateLimit gridLimit;
+    private final long logTimeMs;
+
+    MovementLimits(Supervision supervision, GridModel model, long logTimeMs) {
+        this.supervision = supervision;
+        this.logTimeMs = logTimeMs;
+        gridLimit = new RateLimit(GRID_LIMIT_INTERVAL_MS, Math.max(MIN_GRID_BURST_COUNT, model.getSwitchCount()));
+    }
+
+    boolean hasToken(PointHistory history) {
+        return DEVICE_LIMIT.hasToken(history.rateLimitMs(), logTimeMs)
+                && gridLimit.hasToken(supervision.movementRateLimitMs, logTimeMs);
+    }
+
+    /** Takes a token of the grid, and returns the next {@code rateLimitMs} of {@code history}. */
+    long takeToken(PointHistory history) {
+        supervision.movementRateLimitMs = gridLimit.takeToken(supervision.movementRateLimitMs, logTimeMs);
+        return DEVICE_LIMIT.takeToken(history.rateLimitMs(), logTimeMs);
+    }
+}

@@ -1,0 +1,64 @@
+// The parts of an alarm that the live list and the replay share.
+
+import { createBadge, createElement, createLongList, createStationLink, formatTime } from "./dom.js";
+
+const COLLAPSED_SUBJECT_COUNT = 2;
+const PRIORITIES = ["CRITICAL", "HIGH", "MEDIUM", "LOW"];
+
+export const ALARM_CODES = [
+  "HELD_SECTION_LIVE",
+  "EARTHED_SECTION_LIVE",
+  "PORTABLE_EARTH_UNSAFE",
+  "REPLICA_LOST",
+  "GATEWAY_LOST",
+  "WRONG_DEVICE_MOVED",
+  "COMMAND_IN_DOUBT",
+  "REPEATED_TRIP",
+  "COMMAND_FAILED",
+  "LINK_LOST",
+  "REPLY_CONTRADICTS_EVENT",
+  "FOREIGN_MASTER",
+  "LOADS_LOST",
+  "TRIP",
+  "VOLTAGE_CONTRADICTS_TOPOLOGY",
+];
+
+export function isAlarmListed({ state, acknowledgedBy, clearedAtWallTimeMs }) {
+  return state === "ACTIVE" || (state === "WITHDRAWN" && clearedAtWallTimeMs !== null && !acknowledgedBy);
+}
+
+/** Unacknowledged alarms come first, then active ones, the higher priority, and the newer occurrence. */
+export function compareAlarms(first, second) {
+  return (
+    Boolean(first.acknowledgedBy) - Boolean(second.acknowledgedBy) ||
+    (second.state === "ACTIVE") - (first.state === "ACTIVE") ||
+    PRIORITIES.indexOf(first.priority) - PRIORITIES.indexOf(second.priority) ||
+    second.raisedAtWallTimeMs - first.raisedAtWallTimeMs
+  );
+}
+
+export function createAlarmState({ state, clearedAtWallTimeMs }) {
+  return state === "ACTIVE"
+    ? createBadge("ACTIVE")
+    : [createBadge("RETURNED"), createElement("small", {}, ` ${formatTime(clearedAtWallTimeMs)}`)];
+}
+
+export function createAlarmTime({ raisedAtWallTimeMs, firstRaisedAtWallTimeMs }) {
+  return [
+    createElement("time", {}, formatTime(raisedAtWallTimeMs)),
+    raisedAtWallTimeMs - (firstRaisedAtWallTimeMs ?? raisedAtWallTimeMs) >= 1000 &&
+      createElement("p", { class: "muted" }, `first ${formatTime(firstRaisedAtWallTimeMs)}`),
+  ];
+}
+
+export function createAlarmSubjects({ station, points, elements, returnedIds, circuits }) {
+  const describeCircuit = (id) => (Object.hasOwn(circuits, id) ? ` (${circuits[id]})` : "");
+  return createLongList(
+    [
+      ...points.map((point) => [createStationLink(point, station, point), describeCircuit(point)]),
+      ...elements,
+      ...returnedIds.map((id) => createElement("span", { class: "muted" }, `${id}${describeCircuit(id)}: returned`)),
+    ],
+    COLLAPSED_SUBJECT_COUNT,
+  );
+}

@@ -1,0 +1,69 @@
+package io.interlock.replica.supervision;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.log.AlarmChange;
+import io.interlock.replica.commit.ReplicaContext;
+import io.interlock.replica.peer.PeerLevels;
+import io.interlock.replica.sequencer.Sequencer;
+import io.interlock.replication.ReplicationStatus;
+import io.interlock.transport.Cancellable;
+import java.util.List;
+
+/** Keeps the alarm REPLICA_LOST equal to the members from which the leader has not heard for 5 s. */
+public final class MemberMonitor {
+    private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(5);
+    private static final long CHECK_INTERVAL_NS = SECONDS.toNanos(1);
+
+    private final ReplicaContext context;
+    private final Sequencer sequencer;
+    private final PeerLevels peers;
+    private final long termStartNs;
+
+    private MemberMonitor(ReplicaContext context, Sequencer sequencer, PeerLevels peers) {
+        this.context = context;
+        this.sequencer = sequencer;
+        this.peers = peers;
+        termStartNs = context.getLoop().getMonotonicTimeNs();
+    }
+
+    /** Cancel the result on the state thread when the term of {@code sequencer} ends. */
+    public static Cancellable start(ReplicaContext context, Sequencer sequencer, PeerLevels peers) {
+        return context.getLoop()
+                .schedulePeriodically(CHECK_INTERVAL_NS, new MemberMonitor(context, sequencer, peers)::checkMembers);
+    }
+
+    private void checkMembers() {
+        InterlockState state = sequencer.getSpeculativeState();
+        if (state.getFormatLevel() < Alarm.LIFE_CYCLE_LEVEL) {
+            return;
+        }
+        long sinceNs = context.getLoop().getMonotonicTimeNs() - SILENCE_TIMEOUT_NS;
+        ReplicationStatus status = context.environment().log().getStatus();
+        List<String> silentIds = status.members().stream()
+                .map(ReplicationStatus.Member::replicaId)
+                .filter(id -> !id.equals(status.replicaId()) && !peers.hasMessageSince(id, sinceNs))
+                .toList();
+        Alarm alarm = state.findAlarm(AlarmCode.REPLICA_LOST, Alarm.NO_STATION);
+        List<String> raisedIds = alarm == null ? List.of() : alarm.elements();
+        List<String> returnedIds =
+                raisedIds.stream().filter(id -> !silentIds.contains(id)).toList();
+        if (!returnedIds.isEmpty()) {
+            sequencer.submitAlarmChange(
+                    AlarmChange.createWithdrawal(AlarmCode.REPLICA_LOST, Alarm.NO_STATION, List.of(), returnedIds));
+        }
+        // Followers send messages only to the leader, so silence before this term proves nothing.
+        if (sinceNs - termStartNs >= 0 && !raisedIds.containsAll(silentIds)) {
+            sequencer.submitAlarmChange(AlarmChange.createRaise(
+                    AlarmCode.REPLICA_LOST,
+                    Alarm.NO_STATION,
+                    List.of(),
+                    silentIds,
+                    "%d of %d replicas do not respond. Without a majority, the service refuses every command."
+                            .formatted(silentIds.size(), status.members().size())));
+        }
+    }
+}
