@@ -5,10 +5,8 @@ import static io.interlock.oracle.Worlds.withValue;
 
 import io.interlock.core.model.SwitchKind;
 import io.interlock.oracle.OracleCode.Mode;
-import io.interlock.oracle.OracleNetwork.World;
 import io.interlock.oracle.OracleState.Permit;
 import io.interlock.oracle.OracleState.Phase;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -34,20 +32,21 @@ public final class Oracle {
         OracleReading reading = state.getReading(command.device());
         if (state.permits.stream()
                 .anyMatch(permit -> permit.command().device().equals(command.device())
-                        && (permit.phase() == Phase.ISSUED || !isOpening(command)))) {
+                        && (permit.phase() == Phase.ISSUED || !network.isOpening(command)))) {
             return Set.of(OracleCode.DEVICE_RESERVED);
         }
         if (reading == OracleReading.of(command.isClose())) {
             return Set.of(OracleCode.ALREADY_IN_POSITION);
         }
-        if (reading.isUnknown() && !isOpening(command)) {
+        if (reading.isUnknown() && !network.isOpening(command)) {
             return Set.of(OracleCode.POSITION_UNKNOWN);
         }
         if (command.isClose() && network.getSwitch(command.device()).kindUnconfirmed()) {
             return Set.of(OracleCode.KIND_UNCONFIRMED);
         }
         Set<OracleCode> codes = findViolations(command);
-        if (listOtherPermits(command).stream().anyMatch(permit -> blocksCommand(permit, command))) {
+        if (listOtherPermits(command).stream()
+                .anyMatch(permit -> new Conflict(state, permit, command).blocksCommand())) {
             codes.add(OracleCode.PERMIT_CONFLICT);
         }
         return codes;
@@ -63,14 +62,17 @@ public final class Oracle {
 
     /** Returns the permits for which {@code command} is refused with PERMIT_CONFLICT. */
     public List<TestCommand> findBlockingPermits(TestCommand command) {
-        return selectCommands(listOtherPermits(command), permit -> blocksCommand(permit, command));
+        return selectCommands(
+                listOtherPermits(command), permit -> new Conflict(state, permit, command).blocksCommand());
     }
 
     /** Returns the ISSUED permits that a permit for {@code command} voids. */
     public List<TestCommand> findPreemptedPermits(TestCommand command) {
         return selectCommands(
                 listOtherPermits(command),
-                permit -> isOpening(command) && permit.phase() == Phase.ISSUED && endangersRetained(permit, command));
+                permit -> network.isOpening(command)
+                        && permit.phase() == Phase.ISSUED
+                        && new Conflict(state, permit, command).existsOnRetainedReadings());
     }
 
     /** Returns the dispatched commands that could violate a hold on {@code node}, and so prevent it. */
@@ -84,30 +86,50 @@ public final class Oracle {
                         && new Oracle(held).violatesRule(permit.command(), OracleCode.TAGGED, state.listOutstanding()));
     }
 
-    /** Returns the rules that closing an earthing switch at {@code node} would violate. */
+    /** Returns the codes that would refuse closing an earthing switch at {@code node}. */
     public Set<OracleCode> checkPortableEarth(String node) {
         String device = "portable earth at " + node;
         OracleState extended = new OracleState(state, network.withEarthingSwitch(device, node));
         extended.readings.put(device, OracleReading.INACTIVE);
-        return new Oracle(extended).findViolations(TestCommand.closeDevice(device));
+        return new Oracle(extended).checkCommand(TestCommand.closeDevice(device));
     }
 
     /** Returns the disconnectors in travel that the opening {@code command} newly puts under load in some world. */
     public List<String> findLoadedDisconnectors(TestCommand command) {
         return listTravelingDisconnectors().stream()
-                .filter(device -> isOpening(command)
+                .filter(device -> network.isOpening(command)
                         && !holdsInAllWorlds(
                                 command,
-                                getInitialValues(command, state.listOutstanding()),
+                                getInitialValues(command, OracleCode.BYPASS_REMOVAL, state.listOutstanding()),
                                 transition -> !transition.newlyLoads(device)))
                 .toList();
+    }
+
+    /** Returns the held nodes that the opening {@code command} separates from an earth, without a source, in some world. */
+    public List<String> findUnearthedHolds(TestCommand command) {
+        Map<String, Boolean> values = getInitialValues(command, OracleCode.TAGGED, state.listOutstanding());
+        return state.heldNodes.stream()
+                .filter(node -> network.isOpening(command)
+                        && !holdsInAllWorlds(command, values, transition -> !transition.violatesHold(node)))
+                .toList();
+    }
+
+    /**
+     * Returns the ISSUED permits for which an implementation may refuse the opening {@code command}, if it finds more
+     * conflicts than the table: they gain a violation, counted or not, for every value of the unknown readings.
+     */
+    public List<TestCommand> findUnconditionallyAffectedPermits(TestCommand command) {
+        return selectCommands(
+                listOtherPermits(command),
+                permit -> permit.phase() == Phase.ISSUED
+                        && new Conflict(state, permit, command).gainsAnyViolationForAllUnknowns());
     }
 
     /** Returns whether {@code command} violates {@code rule}, which is defined on one world, in every world. */
     public boolean isViolationCertain(TestCommand command, OracleCode rule) {
         return holdsInAllWorlds(
                 command,
-                getInitialValues(command, state.listOutstanding()),
+                getInitialValues(command, rule, state.listOutstanding()),
                 transition -> transition.violatesRule(rule));
     }
 
@@ -115,7 +137,7 @@ public final class Oracle {
     public boolean isViolationIndependentOfUnknowns(TestCommand command, OracleCode rule) {
         List<TestCommand> outstanding = state.listOutstanding();
         for (int positions = 0; positions < 1 << outstanding.size(); positions++) {
-            Map<String, Boolean> values = getInitialValues(command, List.of());
+            Map<String, Boolean> values = getInitialValues(command, rule, List.of());
             for (int index = 0; index < outstanding.size(); index++) {
                 values.replace(outstanding.get(index).device(), (positions & (1 << index)) != 0);
             }
@@ -133,13 +155,13 @@ public final class Oracle {
         return nodes;
     }
 
-    private boolean violatesRule(TestCommand command, OracleCode rule, List<TestCommand> outstanding) {
-        if (rule.isOpeningRule() || (rule == OracleCode.TAGGED && isOpening(command))) {
-            return isOpening(command)
+    boolean violatesRule(TestCommand command, OracleCode rule, List<TestCommand> outstanding) {
+        if (rule.isOpeningRule() || (rule == OracleCode.TAGGED && network.isOpening(command))) {
+            return network.isOpening(command)
                     && state.listSubsets(outstanding).stream()
                             .anyMatch(values -> violatesOpeningRule(command, rule, values));
         }
-        Map<String, Boolean> values = getInitialValues(command, outstanding);
+        Map<String, Boolean> values = getInitialValues(command, rule, outstanding);
         if (rule == OracleCode.UNDEFINED_AREA) {
             return command.isClose()
                     && network.getTerminals(command.device()).stream()
@@ -163,73 +185,17 @@ public final class Oracle {
                 listTravelingDisconnectors().stream()
                         .anyMatch(device ->
                                 holdsInAllWorlds(command, values, transition -> transition.newlyLoads(device)));
-            default -> holdsInAllWorlds(command, values, transition -> transition.violatesRule(rule));
+            default -> removesEarthOfHold(command, values);
         };
     }
 
-    /** The table of conflicts. */
-    private boolean blocksCommand(Permit permit, TestCommand command) {
-        if (!isOpening(command)) {
-            return permit.phase() == Phase.ISSUED
-                    ? endangersRetained(permit, command)
-                    : endangersPermit(permit.command(), command, selectRules(permit));
-        }
-        return permit.phase() != Phase.OVERDUE
-                && endangersRetained(permit, command)
-                && (permit.phase() == Phase.DISPATCHED || conflictsForAllUnknowns(permit.command(), command));
-    }
-
-    private boolean endangersRetained(Permit permit, TestCommand command) {
-        return new Oracle(state.retainReadings(permit)).endangersPermit(permit.command(), command, selectRules(permit));
-    }
-
-    /** An opening violates a hold only if it does for every unknown value, so never while its own position is unknown. */
-    private Predicate<OracleCode> selectRules(Permit permit) {
-        OracleReading reading =
-                state.retainReadings(permit).getReading(permit.command().device());
-        boolean isBlindOpening =
-                isOpening(permit.command()) && reading.isUnknown() && reading != OracleReading.IN_TRAVEL;
-        return rule -> rule != OracleCode.TAGGED || !isBlindOpening;
-    }
-
-    private boolean endangersPermit(TestCommand permit, TestCommand command, Predicate<OracleCode> isSelected) {
-        return listConflictRules(isSelected).stream().anyMatch(rule -> gainsViolation(permit, command, rule));
-    }
-
-    private boolean conflictsForAllUnknowns(TestCommand permit, TestCommand opening) {
-        List<OracleCode> rules = listConflictRules(OracleCode::isDefinedOnOneWorld);
-        return endangersPermit(permit, opening, OracleCode::isOpeningRule)
-                || state.listSubsets(state.listOutstanding()).stream()
-                        .anyMatch(values -> !existsWorld(
-                                values,
-                                world -> rules.stream().noneMatch(rule -> gainsInWorld(permit, opening, rule, world))));
-    }
-
-    private List<OracleCode> listConflictRules(Predicate<OracleCode> isSelected) {
-        return OracleCode.RULES.stream()
-                .filter(isSelected)
-                .filter(rule -> state.getMode(rule) == Mode.LOCKED
-                        || (state.getMode(rule) == Mode.OVERRIDABLE && !rule.isOpeningRule()))
+    /** A silent remote end does not unlock an earth: only a source that certainly reaches the section does. */
+    private boolean removesEarthOfHold(TestCommand opening, Map<String, Boolean> values) {
+        Transition certain = new Transition(state, opening, point -> values.getOrDefault(point, false));
+        List<String> nodes = state.heldNodes.stream()
+                .filter(node -> !certain.reachesAny(node, certain.before, network.sourceNodes))
                 .toList();
-    }
-
-    private boolean gainsViolation(TestCommand permit, TestCommand command, OracleCode rule) {
-        if (rule.isDefinedOnOneWorld()) {
-            return existsWorld(
-                    state.getValues(state.listOutstanding()), world -> gainsInWorld(permit, command, rule, world));
-        }
-        List<TestCommand> others = new ArrayList<>(state.listOutstanding());
-        others.remove(permit);
-        boolean wasViolated = violatesRule(permit, rule, others);
-        others.add(command);
-        return !wasViolated && violatesRule(permit, rule, others);
-    }
-
-    private boolean gainsInWorld(TestCommand permit, TestCommand command, OracleCode rule, World world) {
-        World initial = world.withPosition(permit.device(), !permit.isClose());
-        Predicate<Boolean> isViolated = isClosed ->
-                new Transition(state, permit, initial.withPosition(command.device(), isClosed)).violatesRule(rule);
-        return isViolated.test(command.isClose()) && !isViolated.test(!command.isClose());
+        return holdsInAllWorlds(opening, values, transition -> nodes.stream().anyMatch(transition::separatesFromEarth));
     }
 
     private boolean interruptsLoad(TestCommand command, Map<String, Boolean> values, String node) {
@@ -252,10 +218,6 @@ public final class Oracle {
         return !existsWorld(values, world -> !predicate.test(new Transition(state, command, world)));
     }
 
-    private boolean isOpening(TestCommand command) {
-        return !command.isClose() && network.getSwitch(command.device()).kind().isLoadBreaking();
-    }
-
     private List<String> listTravelingDisconnectors() {
         return state.readings.keySet().stream()
                 .filter(point -> state.getReading(point) == OracleReading.IN_TRAVEL
@@ -269,8 +231,11 @@ public final class Oracle {
                 .toList();
     }
 
-    private Map<String, Boolean> getInitialValues(TestCommand command, List<TestCommand> outstanding) {
-        return withValue(state.getValues(outstanding), command.device(), !command.isClose());
+    private Map<String, Boolean> getInitialValues(TestCommand command, OracleCode rule, List<TestCommand> outstanding) {
+        // The synchronizer may wait until the voltage that a sensor shows has gone, and then close.
+        OracleState source =
+                rule == OracleCode.DISCONNECTOR_IN_TRAVEL && command.synchronize() ? state.forgetLiveSensors() : state;
+        return withValue(source.getValues(outstanding), command.device(), !command.isClose());
     }
 
     private static List<TestCommand> selectCommands(List<Permit> permits, Predicate<Permit> isSelected) {

@@ -35,6 +35,10 @@ public enum OracleCode {
 
     public static final List<OracleCode> RULES = List.of(Arrays.copyOf(values(), TAGGED.ordinal() + 1));
 
+    /** The rules that forbid reaching a state, whatever the moment at which a device moves. */
+    public static final List<OracleCode> STATE_RULES =
+            List.of(ENERGIZE_EARTHED, EARTH_NOT_ISOLATED, DISCONNECTOR_IN_TRAVEL);
+
     public boolean isOpeningRule() {
         return this == LOAD_INTERRUPTION || this == NETWORK_SPLIT || this == BYPASS_REMOVAL;
     }

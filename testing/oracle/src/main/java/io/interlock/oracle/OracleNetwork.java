@@ -119,6 +119,16 @@ final class OracleNetwork {
         return device.node2() == null ? List.of(device.node1()) : List.of(device.node1(), device.node2());
     }
 
+    /** Returns whether {@code command} opens a load-breaking device. */
+    boolean isOpening(TestCommand command) {
+        return !command.isClose() && getSwitch(command.device()).kind().isLoadBreaking();
+    }
+
+    /** Returns whether {@code command} closes a switch other than an earthing switch. */
+    boolean isConnecting(TestCommand command) {
+        return command.isClose() && getSwitch(command.device()).kind() != SwitchKind.EARTHING_SWITCH;
+    }
+
     World closeBreakers(World world) {
         return point -> (switches.containsKey(point) && switches.get(point).kind() == SwitchKind.BREAKER)
                 || world.isActive(point);

@@ -108,6 +108,15 @@ public final class OracleState {
         return retained;
     }
 
+    /** Returns this state with every live sensor unknown. */
+    OracleState forgetLiveSensors() {
+        OracleState copy = new OracleState(this, network);
+        network.model
+                .voltageSensors()
+                .forEach(sensor -> copy.readings.replace(sensor.id(), OracleReading.ACTIVE, OracleReading.UNAVAILABLE));
+        return copy;
+    }
+
     /** Returns the value of each point that is known and has no command in {@code outstanding}. */
     Map<String, Boolean> getValues(List<TestCommand> outstanding) {
         Map<String, Boolean> values = new HashMap<>();
@@ -129,6 +138,19 @@ public final class OracleState {
             }
         }
         return subsets;
+    }
+
+    /** Returns the known values, with every combination of positions of the known devices that have a permit. */
+    List<Map<String, Boolean>> listPermitPositions() {
+        List<Map<String, Boolean>> combinations = new ArrayList<>(List.of(getValues(List.of())));
+        for (TestCommand command : listOutstanding()) {
+            OracleReading reading = getReading(command.device());
+            boolean otherValue = reading.isUnknown() ? command.isClose() : reading == OracleReading.INACTIVE;
+            for (Map<String, Boolean> values : List.copyOf(combinations)) {
+                combinations.add(Worlds.withValue(values, command.device(), otherValue));
+            }
+        }
+        return combinations;
     }
 
     private static void setMembership(Set<String> nodes, String node, boolean isMember) {

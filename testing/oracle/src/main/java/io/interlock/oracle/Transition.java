@@ -59,10 +59,7 @@ final class Transition {
                 kind == SwitchKind.DISCONNECTOR && getDuty(command.device(), before) == Duty.LOAD;
             case DISCONNECTOR_CHARGING ->
                 kind == SwitchKind.DISCONNECTOR && getDuty(command.device(), before) == Duty.CHARGING;
-            case DISCONNECTOR_IN_TRAVEL ->
-                isConnecting
-                        && (loadsDisconnector(Scope.WITHOUT_BREAKERS, OracleReading::isUnknown)
-                                || loadsDisconnector(Scope.CONDUCTING, OracleReading.IN_TRAVEL::equals));
+            case DISCONNECTOR_IN_TRAVEL -> isConnecting && loadsDisconnector(device -> true);
             case EARTH_SPREAD ->
                 isConnecting
                         && reachesEarth(node, before, Scope.WITHOUT_TRANSFORMERS, false)
@@ -77,12 +74,7 @@ final class Transition {
     }
 
     boolean isEnergized(String start, World world) {
-        return network.reachesNode(
-                start,
-                world,
-                Scope.CONDUCTING,
-                node -> network.sourceNodes.contains(node)
-                        || (hasLiveSensor(node) && !reachesAny(node, before, network.sourceNodes)));
+        return network.reachesNode(start, world, Scope.CONDUCTING, this::isSource);
     }
 
     boolean isBetweenIslands(World world) {
@@ -94,9 +86,32 @@ final class Transition {
         return getDuty(disconnector, after) == Duty.LOAD && getDuty(disconnector, before) != Duty.LOAD;
     }
 
-    private boolean violatesHold(String node) {
+    /** Returns whether the command newly loads a selected disconnector that DISCONNECTOR_IN_TRAVEL covers. */
+    boolean loadsDisconnector(Predicate<String> isSelected) {
+        return loadsDisconnector(Scope.WITHOUT_BREAKERS, OracleReading::isUnknown, isSelected)
+                || loadsDisconnector(Scope.CONDUCTING, OracleReading.IN_TRAVEL::equals, isSelected);
+    }
+
+    boolean hasBypass(String disconnector, World world) {
+        List<String> ends = network.getTerminals(disconnector);
+        return network.reachesNode(
+                ends.getFirst(), world.withPosition(disconnector, false), Scope.SWITCHES_ONLY, ends.getLast()::equals);
+    }
+
+    /** Returns whether {@code node} has a modeled source, or a live sensor that no modeled source reaches. */
+    boolean isSource(String node) {
+        return network.sourceNodes.contains(node)
+                || (hasLiveSensor(node) && !reachesAny(node, before, network.sourceNodes));
+    }
+
+    boolean separatesFromEarth(String node) {
+        return !listEarths(node, before).equals(listEarths(node, after));
+    }
+
+    boolean violatesHold(String node) {
         if (!command.isClose()) {
-            return !listEarths(node, before).equals(listEarths(node, after)) && isIsolated(node);
+            return separatesFromEarth(node)
+                    && (kind.isLoadBreaking() ? !reachesAny(node, before, network.sourceNodes) : isIsolated(node));
         }
         if (kind == SwitchKind.EARTHING_SWITCH) {
             return false;
@@ -198,7 +213,7 @@ final class Transition {
     private Duty getDuty(String disconnector, World original) {
         World world = original.withPosition(disconnector, false);
         List<String> ends = network.getTerminals(disconnector);
-        if (network.reachesNode(ends.getFirst(), world, Scope.SWITCHES_ONLY, ends.getLast()::equals)) {
+        if (hasBypass(disconnector, world)) {
             return Duty.NONE;
         }
         for (List<String> sides : List.of(ends, ends.reversed())) {
@@ -212,7 +227,8 @@ final class Transition {
         return Duty.NONE;
     }
 
-    private boolean loadsDisconnector(Scope scope, Predicate<OracleReading> isReadingSelected) {
+    private boolean loadsDisconnector(
+            Scope scope, Predicate<OracleReading> isReadingSelected, Predicate<String> isSelected) {
         return state.readings.values().stream().anyMatch(isReadingSelected)
                 && terminals.stream()
                         .flatMap(terminal -> network.listNodes(terminal, before, scope).stream())
@@ -222,6 +238,6 @@ final class Transition {
                         .filter(device ->
                                 !device.equals(command.device()) && isReadingSelected.test(state.getReading(device)))
                         .distinct()
-                        .anyMatch(this::newlyLoads);
+                        .anyMatch(device -> newlyLoads(device) && isSelected.test(device));
     }
 }

@@ -1,0 +1,170 @@
+package io.interlock.oracle;
+
+import static io.interlock.oracle.Worlds.existsWorld;
+
+import io.interlock.oracle.OracleCode.Mode;
+import io.interlock.oracle.OracleNetwork.World;
+import io.interlock.oracle.OracleState.Permit;
+import io.interlock.oracle.OracleState.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** The specification of the conflict between one outstanding permit and one new command. */
+final class Conflict {
+    private final OracleState current;
+    private final OracleState retained;
+    private final OracleNetwork network;
+    private final TestCommand permit;
+    private final Phase phase;
+    private final TestCommand command;
+
+    Conflict(OracleState state, Permit permit, TestCommand command) {
+        current = state;
+        retained = state.retainReadings(permit);
+        network = state.network;
+        this.permit = permit.command();
+        phase = permit.phase();
+        this.command = command;
+    }
+
+    /** Returns whether the command is refused. An opening preempts an ISSUED permit that it endangers otherwise. */
+    boolean blocksCommand() {
+        if (!network.isOpening(command)) {
+            return endangersPermit(phase == Phase.ISSUED ? retained : current)
+                    || (command.isClose()
+                            && isProtecting(OracleCode.DISCONNECTOR_IN_TRAVEL)
+                            && gainsViolation(retained, OracleCode.DISCONNECTOR_IN_TRAVEL));
+        }
+        return switch (phase) {
+            case OVERDUE -> false;
+            case DISPATCHED -> existsOnRetainedReadings();
+            case ISSUED -> existsOnRetainedReadings() && existsForAllUnknowns();
+        };
+    }
+
+    boolean existsOnRetainedReadings() {
+        return endangersPermit(retained);
+    }
+
+    /** Ignores the table of counted conflicts, and tries both positions of each known device that has a permit. */
+    boolean gainsAnyViolationForAllUnknowns() {
+        List<OracleCode> rules =
+                OracleCode.RULES.stream().filter(this::isProtecting).toList();
+        return rules.stream().anyMatch(rule -> rule.isOpeningRule() && gainsViolation(current, rule))
+                || holdsInAllWorldsOfAny(
+                        current.listPermitPositions(),
+                        world -> rules.stream()
+                                .anyMatch(rule -> rule.isDefinedOnOneWorld()
+                                        && compareWorlds(current, world).gainsViolation(rule)));
+    }
+
+    private boolean existsForAllUnknowns() {
+        List<OracleCode> rules = listCountedRules();
+        return rules.stream().anyMatch(rule -> rule.isOpeningRule() && gainsViolation(current, rule))
+                || holdsInAllWorldsOfAny(
+                        current.listSubsets(current.listOutstanding()),
+                        world -> rules.stream()
+                                .anyMatch(rule -> rule.isDefinedOnOneWorld() && countsInWorld(current, rule, world)));
+    }
+
+    private boolean endangersPermit(OracleState state) {
+        return listCountedRules().stream().anyMatch(rule -> gainsViolation(state, rule));
+    }
+
+    private List<OracleCode> listCountedRules() {
+        return OracleCode.RULES.stream()
+                .filter(rule -> isProtecting(rule) && isCounted(rule))
+                .toList();
+    }
+
+    private boolean isProtecting(OracleCode rule) {
+        Mode mode = current.getMode(rule);
+        return mode == Mode.LOCKED || (mode == Mode.OVERRIDABLE && !rule.isOpeningRule());
+    }
+
+    /** The conditions of the table that do not depend on a world. */
+    private boolean isCounted(OracleCode rule) {
+        if (rule == OracleCode.TAGGED) {
+            OracleReading position = retained.getReading(permit.device());
+            boolean passesEveryHold =
+                    network.isOpening(permit) && position.isUnknown() && position != OracleReading.IN_TRAVEL;
+            return !passesEveryHold && !(permit.isClose() && command.isClose());
+        }
+        if (!network.isConnecting(permit) || !OracleCode.STATE_RULES.contains(rule)) {
+            return true;
+        }
+        if (!command.isClose()) {
+            return rule == OracleCode.DISCONNECTOR_IN_TRAVEL;
+        }
+        Oracle withoutLiveSensors = new Oracle(current.forgetLiveSensors());
+        return OracleCode.STATE_RULES.stream()
+                .anyMatch(stateRule -> withoutLiveSensors.violatesRule(command, stateRule, current.listOutstanding()));
+    }
+
+    private boolean gainsViolation(OracleState state, OracleCode rule) {
+        List<TestCommand> outstanding = new ArrayList<>(state.listOutstanding());
+        if (!rule.isDefinedOnOneWorld()) {
+            Oracle oracle = new Oracle(state);
+            outstanding.remove(permit);
+            boolean wasViolated = oracle.violatesRule(permit, rule, outstanding);
+            outstanding.add(command);
+            return !wasViolated && oracle.violatesRule(permit, rule, outstanding);
+        }
+        Map<String, Boolean> values = state.getValues(outstanding);
+        if (rule == OracleCode.TAGGED && phase == Phase.ISSUED) {
+            // The check at dispatch covers the worlds in which an unknown point is open or dead.
+            state.readings.keySet().forEach(point -> values.putIfAbsent(point, true));
+            outstanding.forEach(other -> values.remove(other.device()));
+        }
+        return existsWorld(values, world -> countsInWorld(state, rule, world));
+    }
+
+    /** The conditions of the table that depend on a world. */
+    private boolean countsInWorld(OracleState state, OracleCode rule, World world) {
+        Comparison comparison = compareWorlds(state, world);
+        if (!comparison.gainsViolation(rule)) {
+            return false;
+        }
+        return command.isClose()
+                || switch (rule) {
+                    case DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING ->
+                        comparison.removesBypass(permit.device()) || comparison.turnsSensorIntoSource(network);
+                    case DISCONNECTOR_IN_TRAVEL ->
+                        comparison
+                                .moved()
+                                .loadsDisconnector(device -> comparison.removesBypass(device)
+                                        || (state.getReading(device) == OracleReading.IN_TRAVEL
+                                                && comparison.turnsSensorIntoSource(network)));
+                    default -> true;
+                };
+    }
+
+    private Comparison compareWorlds(OracleState state, World world) {
+        World initial = world.withPosition(permit.device(), !permit.isClose());
+        return new Comparison(
+                new Transition(state, permit, initial.withPosition(command.device(), command.isClose())),
+                new Transition(state, permit, initial.withPosition(command.device(), !command.isClose())));
+    }
+
+    private static boolean holdsInAllWorldsOfAny(List<Map<String, Boolean>> candidates, Predicate<World> predicate) {
+        return candidates.stream().anyMatch(values -> !existsWorld(values, predicate.negate()));
+    }
+
+    /** The permit's movement in one world, with the new device moved and unmoved. */
+    private record Comparison(Transition moved, Transition unmoved) {
+        boolean gainsViolation(OracleCode rule) {
+            return moved.violatesRule(rule) && !unmoved.violatesRule(rule);
+        }
+
+        boolean removesBypass(String disconnector) {
+            return unmoved.hasBypass(disconnector, unmoved.after) && !moved.hasBypass(disconnector, moved.after);
+        }
+
+        boolean turnsSensorIntoSource(OracleNetwork network) {
+            return network.model.voltageSensors().stream()
+                    .anyMatch(sensor -> moved.isSource(sensor.node()) && !unmoved.isSource(sensor.node()));
+        }
+    }
+}
