@@ -126,11 +126,18 @@ public final class CommandEvaluator {
                 new CommandNotes(state, movement, texts, search).listNotes(modes, reasons));
     }
 
-    /** Returns the rules that closing an earthing switch at {@code node} would violate. */
+    /** Returns the reasons for which closing an earthing switch at {@code node} would be refused. */
     public List<Reason> checkPortableEarth(int node) {
+        Movement movement = Movement.ofPortableEarth(node);
         ProofSearch search = new ProofSearch(state.getWorkspace(), stepLimit);
-        return new ReasonFactory(state, Movement.ofPortableEarth(node), texts, search)
-                .explainViolations(state.getKernel().judgePortableEarth(node, modes, search), modes);
+        Judgment judgment = state.getKernel().judgePortableEarth(node, modes, search);
+        ReasonFactory factory = new ReasonFactory(state, movement, texts, search);
+        List<Reason> reasons = factory.explainViolations(judgment.violations(), modes);
+        Reason conflict = findBlockingConflict(judgment, movement, search, factory);
+        if (conflict != null) {
+            reasons.add(conflict);
+        }
+        return reasons;
     }
 
     /** Returns a dispatched command that could violate a hold on {@code section}, or null. */

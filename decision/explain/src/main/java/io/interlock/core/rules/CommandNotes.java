@@ -2,11 +2,14 @@ package io.interlock.core.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.OutstandingCommand;
@@ -17,7 +20,9 @@ import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
+import io.interlock.core.prover.PathFinder;
 import io.interlock.core.prover.ProofSearch;
 import io.interlock.core.prover.Solution;
 import io.interlock.core.topology.TopologyState;
@@ -39,6 +44,9 @@ record CommandNotes(TopologyState state, Movement movement, ReasonTexts texts, P
         if (movement.isOpening()) {
             if (modes.getMode(ReasonCode.BYPASS_REMOVAL, state.getModel(), movement) != RuleMode.DO_NOT_CHECK) {
                 addBypassWarnings(reasons, notes);
+            }
+            if (reasons.stream().noneMatch(reason -> reason.code() == ReasonCode.TAGGED)) {
+                addHoldWarning(notes);
             }
             addOverdueCommands(notes);
         }
@@ -84,6 +92,38 @@ record CommandNotes(TopologyState state, Movement movement, ReasonTexts texts, P
                         notes.add(formatNote(MessageTemplate.BYPASS_WARNING, device));
                     }
                 });
+    }
+
+    /** Names a hold that the opening separates from an earth in some world, or the nearest one if that is undecided. */
+    private void addHoldWarning(List<String> notes) {
+        Facts facts = new Facts(state);
+        Solution solution = search.solveBriefly(
+                ReasonCode.TAGGED.getRule().defineOpeningEndangerment(movement, RuleScope.of(state.getModel())), facts);
+        if (solution instanceof Solution.Proof) {
+            return;
+        }
+        Atom atom = new Atom(
+                Frame.CONDUCTING.withPosition(movement.device(), true),
+                movement.node1(),
+                Feature.HOLD,
+                IdIndex.ABSENT,
+                null);
+        WorldSet worlds = new WorldSet(facts);
+        Truth bound = Truth.UNCERTAIN;
+        if (solution instanceof Solution.Witness witness) {
+            atom = witness.literals().stream()
+                    .map(Formula.Literal::atom)
+                    .filter(candidate -> candidate.features() == Feature.HOLD)
+                    .findFirst()
+                    .orElseThrow();
+            worlds = worlds.withValues(witness.activePoints(), true);
+            bound = Truth.TRUE;
+        }
+        PathFinder.Result path = state.getWorkspace().pathFinder().findPath(worlds, atom, bound, Long.MAX_VALUE);
+        if (path.isFound()) {
+            notes.add(MessageTemplate.HOLD_WARNING.formatText(
+                    Map.of("target", texts.describeHeldSection(state.getModel().getNodeSection(path.endNode())))));
+        }
     }
 
     /** Names the overdue commands in the opening's station, and in those at the far ends of the lines that it may feed. */

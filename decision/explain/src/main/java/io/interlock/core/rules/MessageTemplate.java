@@ -54,6 +54,7 @@ enum MessageTemplate {
     SENSOR_IGNORED("The {device} is out of service and was ignored."),
     BYPASS_WARNING(
             "Warning: {device} is in travel, and this opening may remove its bypass and put it under load. Unknown readings leave that undetermined."),
+    HOLD_WARNING("Warning: this opening may remove an earth from {target}. Unknown readings leave that undetermined."),
     OVERDUE_NOTE(
             "Permit {permit}, which {holder} holds to {command}, is past its operating window and still in doubt. It no longer blocks an opening."),
     FURTHER_ITEMS("{items} and {count} more");

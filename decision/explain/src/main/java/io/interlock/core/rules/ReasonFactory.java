@@ -319,7 +319,7 @@ final class ReasonFactory {
                         });
         boolean isEnergized = search.solveFormula(not(frame.reaches(terminal, Feature.VOLTAGE)), claim.facts())
                 instanceof Solution.Proof;
-        IntList points = new IntArrayList(new Support(recorder).getKeys());
+        IntList points = new IntArrayList(recorder.getKeys());
         points.removeIf(point -> isEnergized || worlds.getPointValue(frame, point) != Truth.UNCERTAIN);
         Dependency dependency = new Dependency(
                 isEnergized ? Certainty.CERTAIN : Certainty.POSSIBLE,
@@ -353,7 +353,8 @@ final class ReasonFactory {
         int causeCount = causes.size() + points.size();
         for (int point : points.toIntArray()) {
             List<OutstandingCommand> permits = state.getOutstanding(point);
-            boolean isUnknown = state.getReading(point).isUnknown();
+            // A live sensor is uncertain only for a synchronizing close.
+            boolean isUnknown = state.getReading(point).isUnknown() || !model.isSwitch(point);
             if (conflict == null && !permits.isEmpty()) {
                 conflict = texts.createConflict(permits.getFirst());
             }

@@ -93,8 +93,8 @@ final class ReasonTexts {
             case UNCONFIRMED -> "change not yet confirmed";
             case COMMAND_PENDING -> "the station is executing a command";
             case UNREACHABLE -> "station unreachable, " + age;
-            case OPEN, CLOSED, DEAD, LIVE ->
-                throw new IllegalArgumentException("point " + point + " has a known reading");
+            case LIVE -> "it reads live, which a synchronizing close cannot rely on";
+            case OPEN, CLOSED, DEAD -> throw new IllegalArgumentException("point " + point + " has a known reading");
         };
     }
 

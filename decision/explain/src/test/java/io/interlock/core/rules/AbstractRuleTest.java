@@ -43,6 +43,9 @@ abstract class AbstractRuleTest {
 
     abstract Set<ReasonCode> checkCommand(Scenario scenario, TestCommand command);
 
+    /** Returns the codes for a command that violates the LOCKED {@code rule} and also endangers a permit. */
+    abstract ReasonCode[] listCodesWithConflict(ReasonCode rule);
+
     @Test
     void earthsATappedLineOnlyIfEveryEndIsCertainlyIsolated() {
         scenario = ExampleNetworks.createTappedLine();
@@ -68,9 +71,9 @@ abstract class AbstractRuleTest {
     @Test
     void refusesTheSecondOfEarthingAndReconnecting() {
         scenario = ExampleNetworks.createTappedLine().addPermit(closeDevice("E"));
-        assertCodes(closeDevice("Q3"), EARTH_NOT_ISOLATED, PERMIT_CONFLICT);
+        assertCodes(closeDevice("Q3"), listCodesWithConflict(EARTH_NOT_ISOLATED));
         scenario = ExampleNetworks.createTappedLine().addPermit(closeDevice("Q3"));
-        assertCodes(closeDevice("E"), EARTH_NOT_ISOLATED, PERMIT_CONFLICT);
+        assertCodes(closeDevice("E"), listCodesWithConflict(EARTH_NOT_ISOLATED));
     }
 
     @Test
@@ -89,7 +92,7 @@ abstract class AbstractRuleTest {
         scenario.setReading("Q1", Reading.STALE)
                 .setReading("V", Reading.STALE)
                 .setMode(UNSYNCHRONIZED_PARALLEL, RuleMode.DO_NOT_CHECK);
-        assertCodes(closeDevice("B1"), DISCONNECTOR_IN_TRAVEL, PERMIT_CONFLICT);
+        assertCodes(closeDevice("B1"), listCodesWithConflict(DISCONNECTOR_IN_TRAVEL));
         assertCodes(closeDevice("B3"));
     }
 
@@ -129,7 +132,7 @@ abstract class AbstractRuleTest {
         scenario = ExampleNetworks.createTie(null);
         assertCodes(closeDevice("B2"));
         scenario.addPermit(closeDevice("B1"));
-        assertCodes(closeDevice("B2"), UNSYNCHRONIZED_PARALLEL, PERMIT_CONFLICT);
+        assertCodes(closeDevice("B2"), listCodesWithConflict(UNSYNCHRONIZED_PARALLEL));
     }
 
     @Test
@@ -250,7 +253,7 @@ abstract class AbstractRuleTest {
         scenario.setReading("B1", Reading.CLOSED).addPermit(openDevice("B1"));
         assertCodes(openDevice("B2"), LOAD_INTERRUPTION);
         scenario.setMode(LOAD_INTERRUPTION, RuleMode.LOCKED);
-        assertCodes(openDevice("B2"), LOAD_INTERRUPTION, PERMIT_CONFLICT);
+        assertCodes(openDevice("B2"), listCodesWithConflict(LOAD_INTERRUPTION));
         scenario.setMode(LOAD_INTERRUPTION, RuleMode.DO_NOT_CHECK);
         assertCodes(openDevice("B2"));
     }
@@ -264,6 +267,50 @@ abstract class AbstractRuleTest {
         assertCodes(closeDevice("B"), EARTH_SPREAD);
         scenario.setReading("E", Reading.STALE);
         assertCodes(closeDevice("B"), EARTH_SPREAD, UNDEFINED_AREA);
+    }
+
+    // (E)-- a --[B]-- held ===== remote --/Q/-- G
+    @Test
+    void keepsTheEarthOfAHoldUnlessASourceCertainlyReachesIt() {
+        buildScenario(builder.addEarthingSwitch("E", "a", CLOSED)
+                .addBreaker("B", "a", "held", CLOSED)
+                .addLine("L", "held", "remote")
+                .addDisconnector("Q", "remote", "g", OPEN)
+                .addSource("G", "g"));
+        scenario.addHold("held");
+        assertCodes(openDevice("B"), ReasonCode.TAGGED);
+        scenario.setReading("Q", Reading.STALE);
+        assertCodes(openDevice("B"), ReasonCode.TAGGED);
+        scenario.setReading("Q", Reading.CLOSED);
+        assertCodes(openDevice("B"));
+        scenario.setReading("Q", Reading.OPEN).setReading("E", Reading.STALE);
+        assertCodes(openDevice("B"));
+    }
+
+    // G --[B]-- a --/Q/-- b -- D      Q is in travel, and V at a still reads live.
+    @Test
+    void doesNotRelyOnALiveSensorForASynchronizingClose() {
+        buildScenario(builder.addSource("G", "g")
+                .addSynchroCheckBreaker("B", "g", "a", OPEN)
+                .addSensor("V", "a")
+                .addDisconnector("Q", "a", "b", CLOSED)
+                .addLoad("D", "b"));
+        scenario.setReading("V", Reading.LIVE).setReading("Q", Reading.INTERMEDIATE);
+        assertCodes(new TestCommand("B", true, true), DISCONNECTOR_IN_TRAVEL);
+        scenario.setReading("Q", Reading.CLOSED);
+        assertCodes(new TestCommand("B", true, true));
+    }
+
+    // G -- a --/Q/-- b === c --[B]-- D
+    @Test
+    void letsAnOpeningReduceTheCurrentOfADisconnector() {
+        buildScenario(builder.addSource("G", "a")
+                .addDisconnector("Q", "a", "b", OPEN)
+                .addLine("L", "b", "c")
+                .addBreaker("B", "c", "d", CLOSED)
+                .addLoad("D", "d"));
+        scenario.setMode(LOAD_INTERRUPTION, RuleMode.DO_NOT_CHECK).addPermit(closeDevice("Q"), Phase.DISPATCHED);
+        assertCodes(openDevice("B"));
     }
 
     private void buildScenario(TestNetworkBuilder network) {

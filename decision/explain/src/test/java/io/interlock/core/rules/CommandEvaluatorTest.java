@@ -63,7 +63,9 @@ class CommandEvaluatorTest {
 
     @Test
     void namesTheConflictingPermitAndItsHolder() {
-        scenario = ExampleNetworks.createTie(null).addPermit(closeDevice("B1"));
+        scenario = ExampleNetworks.createTie(null)
+                .addPermit(closeDevice("B1"))
+                .setMode(ReasonCode.UNSYNCHRONIZED_PARALLEL, RuleMode.OVERRIDABLE);
         assertThat(getReasons(closeDevice("B2"))).hasSize(2).allSatisfy(reason -> {
             assertThat(reason.conflict()).isEqualTo(new Conflict("P-B1", "alice", "B1"));
             assertThat(reason.message()).contains("alice", "P-B1", "close breaker B1 at A");
@@ -142,7 +144,7 @@ class CommandEvaluatorTest {
     @Test
     void protectsAnOverdueCommandFromAClose() {
         scenario = ExampleNetworks.createTie(null).addPermit(closeDevice("B1"), Phase.OVERDUE);
-        assertCodes(closeDevice("B2"), ReasonCode.UNSYNCHRONIZED_PARALLEL, ReasonCode.PERMIT_CONFLICT);
+        assertCodes(new TestCommand("B2", true, true), ReasonCode.PERMIT_CONFLICT);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
@@ -23,12 +24,14 @@ import io.interlock.oracle.OracleColor;
 import io.interlock.oracle.OracleColoring;
 import io.interlock.oracle.TestCommand;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -38,6 +41,17 @@ import org.junit.jupiter.api.Test;
 class EvaluatorPropertyTest {
     private static final long SEED_COUNT = Long.getLong("rules.seeds", 3_000);
     private static final int COMMANDS_PER_SEED = 24;
+    private static final Pattern HOLD_ID = Pattern.compile("\\bT-(n\\d+)");
+
+    /** The ways in which the specification lets a verdict differ from the oracle's. */
+    private enum Latitude {
+        UNDECIDED_RULE_OMITTED_BESIDE_LOCKED_REASON,
+        CONFLICT_OMITTED_BESIDE_LOCKED_REASON,
+        PREEMPTION_INSTEAD_OF_REFUSAL,
+        EXTRA_PREEMPTION,
+        EXTRA_CONFLICT_BESIDE_OTHER_REASON,
+        NEEDLESS_REFUSAL
+    }
 
     private record Case(Scenario scenario, Oracle oracle, TestCommand command, Verdict verdict) {
         GridModel getModel() {
@@ -48,18 +62,20 @@ class EvaluatorPropertyTest {
     @Test
     void refusesWithTheCodesOfTheOracle() {
         Map<ReasonCode, Integer> codeCounts = new ConcurrentHashMap<>();
-        LongAdder differenceCount = new LongAdder();
+        Map<Latitude, Integer> latitudeCounts = new ConcurrentHashMap<>();
         forEachCase(SEED_COUNT, testCase -> {
-            Set<ReasonCode> codes = getCodes(testCase.verdict());
-            assertCodesOfOracle(testCase);
-            if (!codes.equals(testCase.scenario().getExpectedCodes(testCase.command()))) {
-                differenceCount.increment();
-            }
-            codes.forEach(code -> codeCounts.merge(code, 1, Integer::sum));
+            assertCodesOfOracle(testCase).forEach(latitude -> latitudeCounts.merge(latitude, 1, Integer::sum));
+            getCodes(testCase.verdict()).forEach(code -> codeCounts.merge(code, 1, Integer::sum));
         });
-        System.out.println(SEED_COUNT * COMMANDS_PER_SEED + " cases: " + codeCounts + ", tolerated differences: "
-                + differenceCount);
-        assertThat(differenceCount.sum()).isLessThan(SEED_COUNT * COMMANDS_PER_SEED / 500);
+        long caseCount = SEED_COUNT * COMMANDS_PER_SEED;
+        System.out.println(caseCount + " cases: " + codeCounts + ", latitude used: " + latitudeCounts);
+        assertThat(List.of(
+                        Latitude.NEEDLESS_REFUSAL, Latitude.EXTRA_PREEMPTION, Latitude.PREEMPTION_INSTEAD_OF_REFUSAL))
+                .allSatisfy(latitude -> assertThat((long) latitudeCounts.getOrDefault(latitude, 0))
+                        .as("%s", latitude)
+                        .isLessThan(caseCount / 500));
+        assertThat((long) latitudeCounts.getOrDefault(Latitude.UNDECIDED_RULE_OMITTED_BESIDE_LOCKED_REASON, 0))
+                .isLessThanOrEqualTo(caseCount / 10_000);
         assertThat(codeCounts.keySet())
                 .containsAll(ReasonCode.RULES)
                 .contains(ReasonCode.PERMIT_CONFLICT, ReasonCode.TAGGED);
@@ -79,12 +95,12 @@ class EvaluatorPropertyTest {
             Verdict bounded = new CommandEvaluator(scenario.getState(), scenario.getModes(), ReadingAges.UNAVAILABLE)
                     .withStepLimit(testCase.command().hashCode() & 0x3ff)
                     .checkCommand(Scenario.toCommand(testCase.command(), testCase.getModel()));
-            Set<ReasonCode> expected = scenario.getExpectedCodes(testCase.command());
-            if (preemptsBlockingPermits(testCase, bounded)) {
-                expected.remove(ReasonCode.PERMIT_CONFLICT);
-            }
-            assertThat(hasLockedReason(bounded) || getCodes(bounded).containsAll(expected))
+            // At a work limit, an undecided finding may be dropped beside a certain, locked one.
+            assertThat(bounded.reasons().stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED)
+                            || getViolations(getCodes(bounded))
+                                    .containsAll(getViolations(scenario.getExpectedCodes(testCase.command()))))
                     .isTrue();
+            assertConflictsOfOracle(testCase, bounded);
             assertThat(bounded.approval() != null).isEqualTo(bounded.reasons().isEmpty());
         });
     }
@@ -115,28 +131,34 @@ class EvaluatorPropertyTest {
     }
 
     @Test
-    void preemptsAndWarnsExactlyAsTheOracle() {
-        LongAdder preemptionCount = new LongAdder();
-        LongAdder warningCount = new LongAdder();
+    void warnsOfLoadedDisconnectorsAndUnearthedHolds() {
+        LongAdder disconnectorCount = new LongAdder();
+        LongAdder holdCount = new LongAdder();
         forEachCase(SEED_COUNT, testCase -> {
             Verdict verdict = testCase.verdict();
-            if (verdict.reasons().stream().noneMatch(reason -> reason.mode() == RuleMode.LOCKED)) {
-                assertThat(listPreemptedIds(verdict))
-                        .containsExactlyInAnyOrderElementsOf(
-                                listPermitIds(testCase.oracle().findPreemptedPermits(testCase.command())));
-                preemptionCount.add(verdict.preemptions().size());
+            if (!verdict.reasons().isEmpty()) {
+                return;
             }
-            if (verdict.reasons().isEmpty() && testCase.scenario().getModes().equals(RuleModes.DEFAULTS)) {
+            List<String> holds = testCase.oracle().findUnearthedHolds(testCase.command());
+            List<String> namedHolds = verdict.notes().stream()
+                    .flatMap(note -> HOLD_ID.matcher(note).results())
+                    .map(match -> match.group(1))
+                    .toList();
+            assertThat(namedHolds).isSubsetOf(holds);
+            assertThat(namedHolds.isEmpty()).as("warning for %s", holds).isEqualTo(holds.isEmpty());
+            holdCount.add(namedHolds.size());
+            if (testCase.scenario().getModes().equals(RuleModes.DEFAULTS)) {
                 List<String> disconnectors = testCase.oracle().findLoadedDisconnectors(testCase.command());
                 assertThat(verdict.notes())
-                        .filteredOn(note -> note.startsWith("Warning"))
+                        .filteredOn(note -> note.startsWith("Warning")
+                                && !HOLD_ID.matcher(note).find())
                         .zipSatisfy(
                                 disconnectors,
                                 (note, device) -> assertThat(note).contains(device));
-                warningCount.add(disconnectors.size());
+                disconnectorCount.add(disconnectors.size());
             }
         });
-        assertThat(List.of(preemptionCount.sum(), warningCount.sum())).allMatch(count -> count >= 20);
+        assertThat(List.of(disconnectorCount.sum(), holdCount.sum())).allMatch(count -> count >= 20);
     }
 
     @Test
@@ -149,10 +171,7 @@ class EvaluatorPropertyTest {
                 assertThat(checker.findHoldViolator(model.getNodeSection(node)) == null)
                         .as("hold at %s", id)
                         .isEqualTo(testCase.oracle().findHoldViolators(id).isEmpty());
-                assertThat(checker.checkPortableEarth(node))
-                        .as("portable earth at %s", id)
-                        .map(reason -> OracleCode.valueOf(reason.code().name()))
-                        .containsExactlyInAnyOrderElementsOf(testCase.oracle().checkPortableEarth(id));
+                assertPortableEarthOfOracle(checker.checkPortableEarth(node), testCase.oracle(), id);
             }
         });
     }
@@ -241,34 +260,101 @@ class EvaluatorPropertyTest {
         });
     }
 
-    /** Beside a locked reason, the other searches are short, and an undecided result is omitted. */
-    private static boolean hasLockedReason(Verdict verdict) {
-        return verdict.reasons().stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED);
-    }
-
-    /** An ISSUED permit is preempted unless it is shown to conflict for every value of the unknown readings. */
-    private static boolean preemptsBlockingPermits(Case testCase, Verdict verdict) {
-        return listPreemptedIds(verdict)
-                .containsAll(listPermitIds(testCase.oracle().findBlockingPermits(testCase.command())));
-    }
-
-    private static void assertCodesOfOracle(Case testCase) {
-        Verdict verdict = testCase.verdict();
-        Set<ReasonCode> codes = getCodes(verdict);
-        Set<ReasonCode> expected = testCase.scenario().getExpectedCodes(testCase.command());
-        if (!codes.contains(ReasonCode.PERMIT_CONFLICT) && preemptsBlockingPermits(testCase, verdict)) {
-            expected.remove(ReasonCode.PERMIT_CONFLICT);
-        }
-        // To tell a refusal from a preemption, the oracle does not try a device in a position that it has already left.
-        if (codes.contains(ReasonCode.PERMIT_CONFLICT)
-                && !testCase.oracle().findPreemptedPermits(testCase.command()).isEmpty()) {
-            expected.add(ReasonCode.PERMIT_CONFLICT);
-        }
-        assertThat(expected).as("%s", verdict.reasons()).containsAll(codes);
-        assertThat(codes.equals(expected) || hasLockedReason(verdict))
-                .as("%s, expected %s", codes, expected)
+    /** Asserts the oracle's violations for a portable earth at {@code node}, and its conflict unless one is locked. */
+    static void assertPortableEarthOfOracle(List<Reason> reasons, Oracle oracle, String node) {
+        Verdict verdict = new Verdict(reasons, null, List.of(), List.of());
+        Set<ReasonCode> expected = oracle.checkPortableEarth(node).stream()
+                .map(code -> ReasonCode.valueOf(code.name()))
+                .collect(Collectors.toSet());
+        assertThat(getViolations(getCodes(verdict)))
+                .as("portable earth at %s", node)
+                .isEqualTo(getViolations(expected));
+        assertThat(hasLockedViolation(verdict) || getCodes(verdict).containsAll(expected))
+                .as("conflict of a portable earth at %s", node)
                 .isTrue();
-        assertThat(verdict.approval() != null).isEqualTo(expected.isEmpty());
+    }
+
+    private static boolean hasLockedViolation(Verdict verdict) {
+        return verdict.reasons().stream()
+                .anyMatch(reason -> reason.mode() == RuleMode.LOCKED && reason.code() != ReasonCode.PERMIT_CONFLICT);
+    }
+
+    private static Set<ReasonCode> getViolations(Set<ReasonCode> codes) {
+        return codes.stream().filter(code -> code != ReasonCode.PERMIT_CONFLICT).collect(Collectors.toSet());
+    }
+
+    /** The command's own rules are exact, except that the searches after a locked violation are short. */
+    private static Set<Latitude> assertCodesOfOracle(Case testCase) {
+        Verdict verdict = testCase.verdict();
+        Set<ReasonCode> violations = getViolations(getCodes(verdict));
+        Set<ReasonCode> expected = getViolations(testCase.scenario().getExpectedCodes(testCase.command()));
+        assertThat(violations).as("%s", verdict.reasons()).isSubsetOf(expected);
+        assertThat(verdict.approval() != null).isEqualTo(verdict.reasons().isEmpty());
+        if (!violations.equals(expected)) {
+            assertThat(hasLockedViolation(verdict))
+                    .as("%s, expected %s", violations, expected)
+                    .isTrue();
+            return Set.of(Latitude.UNDECIDED_RULE_OMITTED_BESIDE_LOCKED_REASON);
+        }
+        return assertConflictsOfOracle(testCase, verdict);
+    }
+
+    private static Set<Latitude> assertConflictsOfOracle(Case testCase, Verdict verdict) {
+        TestCommand command = testCase.command();
+        List<String> blockingIds = listPermitIds(testCase.oracle().findBlockingPermits(command));
+        Reason conflict = verdict.reasons().stream()
+                .filter(reason -> reason.code() == ReasonCode.PERMIT_CONFLICT)
+                .findAny()
+                .orElse(null);
+        if (conflict != null) {
+            assertRefusalIsAllowed(testCase, conflict.conflict().permitId());
+            if (!blockingIds.isEmpty()) {
+                return Set.of();
+            }
+            return Set.of(
+                    verdict.reasons().size() == 1
+                            ? Latitude.NEEDLESS_REFUSAL
+                            : Latitude.EXTRA_CONFLICT_BESIDE_OTHER_REASON);
+        }
+        if (hasLockedViolation(verdict)) {
+            return blockingIds.isEmpty() ? Set.of() : Set.of(Latitude.CONFLICT_OMITTED_BESIDE_LOCKED_REASON);
+        }
+        // A blocking permit is among the endangered ones only if it is ISSUED and the command is an opening.
+        List<String> endangeredIds = listPermitIds(testCase.oracle().findPreemptedPermits(command));
+        List<String> preemptedIds = listPreemptedIds(verdict);
+        assertThat(blockingIds).as("blocking permits").isSubsetOf(endangeredIds);
+        assertThat(endangeredIds).as("endangered permits").isSubsetOf(preemptedIds);
+        assertThat(preemptedIds).allMatch(id -> isOpening(testCase) && getPhase(testCase, id) == Phase.ISSUED);
+        Set<Latitude> latitudes = EnumSet.noneOf(Latitude.class);
+        if (!blockingIds.isEmpty()) {
+            latitudes.add(Latitude.PREEMPTION_INSTEAD_OF_REFUSAL);
+        }
+        if (preemptedIds.size() > endangeredIds.size()) {
+            latitudes.add(Latitude.EXTRA_PREEMPTION);
+        }
+        return latitudes;
+    }
+
+    /** No overdue command blocks an opening, and an ISSUED permit only for every value of the unknown readings. */
+    private static void assertRefusalIsAllowed(Case testCase, String permitId) {
+        if (isOpening(testCase) && getPhase(testCase, permitId) != Phase.DISPATCHED) {
+            assertThat(listPermitIds(testCase.oracle().findUnconditionallyAffectedPermits(testCase.command())))
+                    .as("ISSUED permits that may block the opening")
+                    .contains(permitId);
+        }
+    }
+
+    private static boolean isOpening(Case testCase) {
+        return Movement.of(testCase.getModel(), Scenario.toCommand(testCase.command(), testCase.getModel()))
+                .isOpening();
+    }
+
+    private static Phase getPhase(Case testCase, String permitId) {
+        return testCase.scenario().getState().listOutstanding().stream()
+                .filter(permit -> permit.permitId().equals(permitId))
+                .findAny()
+                .orElseThrow()
+                .phase();
     }
 
     private static void checkReason(Case testCase, Reason reason) {

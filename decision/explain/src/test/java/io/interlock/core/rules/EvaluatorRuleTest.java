@@ -8,6 +8,11 @@ import java.util.stream.Collectors;
 
 class EvaluatorRuleTest extends AbstractRuleTest {
     @Override
+    ReasonCode[] listCodesWithConflict(ReasonCode rule) {
+        return new ReasonCode[] {rule};
+    }
+
+    @Override
     Set<ReasonCode> checkCommand(Scenario scenario, TestCommand command) {
         return scenario.checkCommand(command).reasons().stream()
                 .map(Reason::code)

@@ -35,6 +35,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -140,10 +141,24 @@ class InferenceTest {
                     assertThat(holdsIn(new Gain(movement, status == 0, influence).deriveFormula(formula), unmoved))
                             .as("%s", formula)
                             .isTrue();
-                    assertThat(influence.mayAffect(new Footprint(formula))).isTrue();
+                    Set<IntSet> regions = influence.findRegions(new Footprint(formula));
+                    assertThat(regions == null || regions.stream().anyMatch(region -> hasEndIn(formula, region)))
+                            .isTrue();
                 }
             }
         });
+    }
+
+    private static boolean hasEndIn(Formula formula, IntSet region) {
+        return switch (formula) {
+            case Literal literal ->
+                region.contains(literal.atom().start())
+                        || region.contains(literal.atom().target());
+            case Formula.Junction junction ->
+                junction.operands().stream().anyMatch(operand -> hasEndIn(operand, region));
+            case Formula.Deferred deferred -> hasEndIn(deferred.getFormula(), region);
+            case Formula.Quantifier quantifier -> hasEndIn(quantifier.createBody(0), region);
+        };
     }
 
     private Formula createFormula() {

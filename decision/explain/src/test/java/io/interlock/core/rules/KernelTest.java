@@ -2,7 +2,6 @@ package io.interlock.core.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.kernel.Claim;
 import io.interlock.core.kernel.Judgment;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Movement;
@@ -35,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,22 +85,29 @@ class KernelTest {
                     .allMatch(code -> code == ReasonCode.PERMIT_CONFLICT || ReasonCode.CHECKED_CODES.contains(code));
             List<String> violations =
                     oracle.findViolations(command).stream().map(Enum::name).toList();
-            assertUnprovenClaims(
-                    judgment.violations(), search, claim -> claim.rule().name(), violations);
+            assertThat(judgment.violations()).map(claim -> claim.rule().name()).containsAll(violations);
+            assertThat(judgment.violations())
+                    .filteredOn(claim -> !search.isUndecided(claim))
+                    .allMatch(claim -> violations.contains(claim.rule().name()));
             List<String> endangered = Stream.of(
                             oracle.findBlockingPermits(command), oracle.findPreemptedPermits(command))
                     .flatMap(List::stream)
                     .map(permit -> "P-" + permit.device())
                     .toList();
-            assertUnprovenClaims(
-                    judgment.conflicts(), search, claim -> claim.permit().permitId(), endangered);
-            boolean isOpening = Movement.of(scenario.getModel(), Scenario.toCommand(command, scenario.getModel()))
-                    .isOpening();
+            // The kernel may find more conflicts, which EvaluatorPropertyTest counts, and none beside a locked rule.
+            Movement movement = Movement.of(scenario.getModel(), Scenario.toCommand(command, scenario.getModel()));
+            if (judgment.violations().stream()
+                    .noneMatch(claim -> scenario.getModes().getMode(claim.rule(), scenario.getModel(), movement)
+                            == RuleMode.LOCKED)) {
+                assertThat(judgment.conflicts())
+                        .map(claim -> claim.permit().permitId())
+                        .containsAll(endangered);
+            }
             assertThat(judgment.authorization() != null)
                     .isEqualTo(judgment.violations().isEmpty()
                             && judgment.conflicts().stream()
-                                    .allMatch(
-                                            claim -> isOpening && claim.permit().phase() == Phase.ISSUED));
+                                    .allMatch(claim -> movement.isOpening()
+                                            && claim.permit().phase() == Phase.ISSUED));
             if (judgment.authorization() != null) {
                 assertThat(judgment.authorization().getPreemptions()).isEqualTo(judgment.conflicts());
             }
@@ -119,20 +124,7 @@ class KernelTest {
                 new CommandEvaluator(scenario.getState().copy(), scenario.getModes(), ReadingAges.UNAVAILABLE);
         assertThat(evaluator.findHoldViolator(scenario.getModel().getNodeSection(node)) == null)
                 .isEqualTo(oracle.findHoldViolators(id).isEmpty());
-        assertThat(evaluator.checkPortableEarth(node)).hasSameSizeAs(oracle.checkPortableEarth(id));
-    }
-
-    private static void assertUnprovenClaims(
-            List<Claim> claims, ProofSearch search, Function<Claim, String> getName, List<String> expected) {
-        assertThat(claims.stream().map(getName).toList().containsAll(expected))
-                .as("unproven: %s, expected %s", claims.stream().map(getName).toList(), expected)
-                .isTrue();
-        // That a permit already violates an opening rule is tried for one subset of the other permits only.
-        assertThat(claims.stream()
-                        .filter(claim -> !search.isUndecided(claim)
-                                && (claim.permit() == null || !claim.rule().isOpeningRule()))
-                        .map(getName))
-                .isSubsetOf(expected);
+        EvaluatorPropertyTest.assertPortableEarthOfOracle(evaluator.checkPortableEarth(node), oracle, id);
     }
 
     @Test

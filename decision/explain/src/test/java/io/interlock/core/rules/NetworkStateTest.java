@@ -6,6 +6,7 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.NetworkState;
@@ -16,6 +17,7 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
@@ -23,6 +25,7 @@ import io.interlock.core.rules.oracle.Scenario;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,15 +100,18 @@ class NetworkStateTest {
                         .addBreaker("A", "a", "b", Position.CLOSED)
                         .addBreaker("B", "a", "b", Position.CLOSED)
                         .buildDefinition())
-                .setMode(ReasonCode.LOAD_INTERRUPTION, RuleMode.LOCKED)
                 .addPermit(TestCommand.openDevice("A"), Phase.DISPATCHED);
 
-        assertThat(supplies.checkCommand(TestCommand.openDevice("B")).reasons())
+        RuleModes modes =
+                new RuleModes(Map.of(), Map.of(), Map.of("A", Map.of(ReasonCode.LOAD_INTERRUPTION, RuleMode.LOCKED)));
+        CommandEvaluator evaluator = new CommandEvaluator(supplies.getState(), modes, ReadingAges.UNAVAILABLE);
+        Command opening = Scenario.toCommand(TestCommand.openDevice("B"), supplies.getModel());
+
+        assertThat(evaluator.checkCommand(opening).reasons())
                 .extracting(Reason::code)
                 .contains(ReasonCode.PERMIT_CONFLICT);
-        assertThat(supplies.setReading("A", Reading.FAULTY)
-                        .checkCommand(TestCommand.openDevice("B"))
-                        .reasons())
+        supplies.setReading("A", Reading.FAULTY);
+        assertThat(evaluator.checkCommand(opening).reasons())
                 .extracting(Reason::code)
                 .doesNotContain(ReasonCode.PERMIT_CONFLICT);
     }
@@ -145,7 +151,7 @@ class NetworkStateTest {
 
     /** With B closed, the side of the unknown earth is evidently live. X joins it to a second source. */
     @Test
-    void comparesBothPositionsOfADeviceThatIsRetainedAsOpen() {
+    void letsAnOpeningEndTheEvidenceThatASideIsLive() {
         Scenario tie = new Scenario(new TestNetworkBuilder()
                         .addSource("G1", "a")
                         .addSource("G2", "c")
@@ -160,8 +166,8 @@ class NetworkStateTest {
                 .addPermit(TestCommand.closeDevice("X"), Phase.DISPATCHED)
                 .setReading("B", Reading.STALE);
 
-        assertThat(tie.getExpectedCodes(TestCommand.openDevice("B"))).containsExactly(ReasonCode.PERMIT_CONFLICT);
-        assertThat(tie.checkCommand(TestCommand.openDevice("B")).approval()).isNull();
+        assertThat(tie.getExpectedCodes(TestCommand.openDevice("B"))).isEmpty();
+        assertThat(tie.checkCommand(TestCommand.openDevice("B")).approval()).isNotNull();
     }
 
     /** G - P - a chain of lines - Q (in travel) - C - D. The dispatched P and the command C together load Q. */

@@ -7,6 +7,11 @@ import java.util.Set;
 
 class OracleRuleTest extends AbstractRuleTest {
     @Override
+    ReasonCode[] listCodesWithConflict(ReasonCode rule) {
+        return new ReasonCode[] {rule, ReasonCode.PERMIT_CONFLICT};
+    }
+
+    @Override
     Set<ReasonCode> checkCommand(Scenario scenario, TestCommand command) {
         return scenario.getExpectedCodes(command);
     }

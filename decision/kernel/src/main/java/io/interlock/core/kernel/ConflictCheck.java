@@ -1,65 +1,86 @@
 package io.interlock.core.kernel;
 
+import static io.interlock.core.kernel.logic.Formula.allOf;
+import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
+import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
+import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.Claim.Kind;
-import io.interlock.core.kernel.ProtectedPermit.Obligation;
+import io.interlock.core.kernel.Obligation.Category;
+import io.interlock.core.kernel.Obligation.Condition;
+import io.interlock.core.kernel.PermitIndex.Group;
 import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Gain;
 import io.interlock.core.kernel.logic.Influence;
+import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Movement;
-import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.network.Facts;
-import io.interlock.core.kernel.network.OutstandingCommand;
-import io.interlock.core.kernel.network.OutstandingCommand.Phase;
+import io.interlock.core.kernel.network.Facts.Substitution;
 import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.model.GridModel;
+import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the outstanding permits that one command may endanger, by the table of conflicts in docs/permits.md. */
+/** Finds the outstanding permits that one movement may endanger. */
 final class ConflictCheck {
-    /** The search for a region of {@link Influence} may cost about as much as the proofs that it can save. */
-    private static final int INFLUENCE_STEPS_PER_PERMIT = 128;
-
+    /** A region of {@link Influence} that needs more steps counts as the whole grid. */
     private static final int MAX_INFLUENCE_STEPS = 2_048;
 
-    private final Command command;
-    private final Facts facts;
-    private final ClaimChecker checker;
-    private final GridModel model;
     private final Movement movement;
+    private final Facts facts;
+    private final Map<ReasonCode, Support> supports;
+    private final PermitIndex index;
+    private final ClaimChecker checker;
+    private final Influence influence;
+    private final Map<Condition, Boolean> conditions =
+            new EnumMap<>(Map.of(Condition.NEVER, false, Condition.ALWAYS, true));
+    private final Map<ReasonCode, Optional<Set<IntSet>>> holdRegions = new EnumMap<>(ReasonCode.class);
 
-    /** Whether the command makes {@code permit} violate {@code obligation} on {@code facts}. */
-    private record Question(OutstandingCommand permit, Obligation obligation, Facts facts) {}
-
-    /** {@code facts} are the current ones, without a permit for {@code command}. */
-    ConflictCheck(Command command, Facts facts, ClaimChecker checker) {
-        this.command = command;
+    /** {@code facts} are the current ones, without a permit for {@code movement}. {@code supports} prove its own rules. */
+    ConflictCheck(
+            Movement movement,
+            Facts facts,
+            Map<ReasonCode, Support> supports,
+            PermitIndex index,
+            ClaimChecker checker) {
+        this.movement = movement;
         this.facts = facts;
+        this.supports = supports;
+        this.index = index;
         this.checker = checker;
-        model = facts.getModel();
-        movement = Movement.of(model, command);
+        influence = new Influence(
+                movement,
+                movement.device() == IdIndex.ABSENT ? facts : addPermit(facts),
+                checker.traversal(),
+                MAX_INFLUENCE_STEPS);
     }
 
-    /** Returns the claims without a proof. It omits some only after one that refuses the command. */
-    List<Claim> findConflicts(List<ProtectedPermit> candidates) {
-        List<Question> questions = new ArrayList<>();
-        Influence influence = new Influence(
-                movement,
-                addPermit(facts),
-                checker.traversal(),
-                Math.min(MAX_INFLUENCE_STEPS, INFLUENCE_STEPS_PER_PERMIT * candidates.size()));
-        candidates.forEach(candidate -> addQuestions(candidate, influence, questions));
-        questions.sort(getSearchOrder());
+    /** Returns the claims without a proof. It omits some only after one that refuses the movement. */
+    List<Claim> findConflicts() {
+        index.applyChanges(checker);
         List<Claim> conflicts = new ArrayList<>();
-        for (Question question : questions) {
-            Claim conflict = question.obligation().rule().getRule().isDefinedOnOneWorld()
-                    ? checkGain(question, influence)
-                    : compareVerdicts(question);
+        for (Obligation obligation : listCandidates()) {
+            Claim conflict = obligation.category.rule().getRule().isDefinedOnOneWorld()
+                    ? checkGain(obligation)
+                    : compareVerdicts(obligation);
             if (conflict != null) {
                 conflicts.add(conflict);
                 if (!conflict.isPreemptedBy(movement) && checker.prover().endsSearch(conflict)) {
@@ -70,88 +91,146 @@ final class ConflictCheck {
         return conflicts;
     }
 
-    /** Adds the obligations of {@code candidate} that no cached proof covers with the device in either position. */
-    private void addQuestions(ProtectedPermit candidate, Influence influence, List<Question> questions) {
-        OutstandingCommand permit = candidate.permit;
-        if (permit.command().device() == command.device()
-                || (movement.isOpening() && permit.phase() == Phase.OVERDUE)) {
-            return;
-        }
-        Facts view = permit.isDispatched() && !movement.isOpening() ? facts : facts.withRetainedReadings(permit);
-        Facts withPermit = addPermit(view);
-        Facts moved = includeMovedWorlds(view);
-        boolean usesFootprints = candidate.countCandidacy();
-        for (Obligation obligation : candidate.obligations) {
-            if (candidate.isExemptFrom(obligation.rule(), view)) {
-                continue;
-            }
-            boolean isOneWorld = obligation.rule().getRule().isDefinedOnOneWorld();
-            boolean isDistant =
-                    usesFootprints && isOneWorld && !influence.mayAffect(candidate.getFootprint(obligation));
-            if (!isDistant && !obligation.isProven(isOneWorld ? moved : withPermit)) {
-                questions.add(new Question(permit, obligation, view));
-            }
-        }
-    }
-
     /**
      * For an opening, the first conflict must have the longest remaining wait. The costliest rule comes last. Devices
      * are numbered by station, so near permits come first. No cache affects the order.
      */
-    private Comparator<Question> getSearchOrder() {
-        return Comparator.<Question>comparingLong(
-                        question -> movement.isOpening() && question.permit().isDispatched()
-                                ? -question.permit().windowEndMs()
+    private List<Obligation> listCandidates() {
+        Set<Obligation> candidates = new LinkedHashSet<>();
+        if (movement.device() == IdIndex.ABSENT) {
+            index.streamObligations().forEach(candidates::add);
+        } else {
+            for (Obligation obligation : index.getWatchers(movement.device())) {
+                if (requireNonNull(obligation.support).getKeys().contains(movement.device())) {
+                    candidates.add(obligation);
+                }
+            }
+            index.getGroups().forEach(group -> addUnprovenCandidates(group, candidates));
+        }
+        checker.traversal().getMeter().addSteps((long) PermitIndex.STEPS_PER_OBLIGATION * candidates.size());
+        List<Obligation> list = new ArrayList<>(candidates);
+        list.removeIf(obligation ->
+                obligation.movement.device() == movement.device() || !countsConflict(obligation.category));
+        list.sort(Comparator.<Obligation>comparingLong(
+                        obligation -> movement.isOpening() && obligation.permit.isDispatched()
+                                ? -obligation.permit.windowEndMs()
                                 : Long.MAX_VALUE)
-                .thenComparing(question -> question.obligation().rule() == ReasonCode.DISCONNECTOR_IN_TRAVEL)
-                .thenComparingInt(question -> question.permit().command().device() ^ command.device())
-                .thenComparing(question -> question.permit().permitId());
+                .thenComparing(obligation -> obligation.category.rule() == ReasonCode.DISCONNECTOR_IN_TRAVEL)
+                .thenComparingInt(obligation -> obligation.movement.device() ^ movement.device())
+                .thenComparing(obligation -> obligation.permit.permitId())
+                .thenComparing(obligation -> obligation.category.rule())
+                .thenComparing(obligation -> obligation.category.scope()));
+        return list;
     }
 
-    private @Nullable Claim checkGain(Question question, Influence influence) {
-        Obligation obligation = question.obligation();
-
-        Formula gain = new Gain(movement, question.facts().getStatus(command.device()) == 0, influence)
-                .deriveFormula(obligation.formula());
-        Claim claim = new Claim(Kind.NO_CONFLICT, obligation.rule(), question.permit(), question.facts(), gain);
-        return gain.isConstant(false) || replaceProof(question) || checker.isProven(claim) ? null : claim;
+    private void addUnprovenCandidates(Group group, Set<Obligation> candidates) {
+        Int2ObjectMap<Set<Obligation>> unproven = group.unprovenByNode();
+        if (unproven.isEmpty() || !countsConflict(group.category())) {
+            return;
+        }
+        ReasonCode rule = group.category().rule();
+        Set<IntSet> regions = rule == ReasonCode.TAGGED
+                ? holdRegions
+                        .computeIfAbsent(rule, unused -> Optional.ofNullable(influence.findHoldRegions()))
+                        .orElse(null)
+                : null;
+        regions = regions == null && rule.getRule().isDefinedOnOneWorld()
+                ? influence.findRegions(group.footprint())
+                : regions;
+        for (IntSet region : regions == null ? Set.of(unproven.keySet()) : regions) {
+            (region.size() < unproven.size() ? region : unproven.keySet()).forEach(node -> {
+                if (region.contains(node)) {
+                    candidates.addAll(unproven.getOrDefault(node, Set.of()));
+                }
+            });
+        }
     }
 
-    /** Tries the simpler claim that the permit still passes. */
-    private boolean replaceProof(Question question) {
-        Obligation obligation = question.obligation();
-        return checker.isProven(new Claim(
-                Kind.PERMIT_STILL_PASSES,
-                obligation.rule(),
-                question.permit(),
-                includeMovedWorlds(question.facts()),
-                obligation.formula()));
+    /** A condition of the table counts unless it is proven false. */
+    private boolean countsConflict(Category category) {
+        return conditions.computeIfAbsent(
+                category.getCondition(movement.isClose(), movement.isOpening()),
+                condition -> condition == Condition.VIOLATES_STATE_RULE
+                        ? !ReasonCode.RULES.stream().allMatch(rule -> !rule.isStateRule() || passesWithoutSensors(rule))
+                        : !onlyReducesCurrent());
+    }
+
+    private boolean passesWithoutSensors(ReasonCode rule) {
+        Facts view = facts.withSubstitution(Substitution.LIVE_SENSORS_UNKNOWN);
+        Support support = supports.get(rule);
+        return (support != null && support.agreesWith(view))
+                || checker.isProven(new Claim(
+                        Kind.PASSES_WITHOUT_SENSORS,
+                        rule,
+                        null,
+                        view,
+                        rule.getRule().defineViolation(movement, RuleScope.of(facts.getModel()))));
+    }
+
+    /** A disconnector with a permit or an unknown reading is uncertain, and so is the loop that its bypass forms with it. */
+    private boolean onlyReducesCurrent() {
+        Frame after = movement.getFrameAfter();
+        Frame switchyard = after.withView(View.SWITCHES_ONLY);
+        return movement.isEarthingSwitch()
+                || checker.isProven(new Claim(
+                        Kind.ONLY_REDUCES_CURRENT,
+                        ReasonCode.DISCONNECTOR_UNDER_LOAD,
+                        null,
+                        facts,
+                        anyOf(
+                                allOf(
+                                        switchyard.withMode(Mode.POSSIBLE).connects(movement.node1(), movement.node2()),
+                                        not(switchyard
+                                                .withMode(Mode.CERTAIN)
+                                                .connects(movement.node1(), movement.node2()))),
+                                movement.matchEitherSide((near, far) -> allOf(
+                                        not(after.reaches(near, SOURCE)),
+                                        after.reaches(near, LIVE_SENSOR),
+                                        after.reaches(far, SOURCE))))));
+    }
+
+    /** Either of two claims excludes a conflict. That the permit still passes is simpler, and its support can be kept. */
+    private @Nullable Claim checkGain(Obligation obligation) {
+        Facts view = obligation.selectReadings(facts);
+        boolean readsOpen = movement.device() != IdIndex.ABSENT && view.getStatus(movement.device()) == 0;
+        // A permit would add a device that is retained as open to the possible graph, which opening it does not.
+        Facts moved = !movement.isClose() && readsOpen ? view : addPermit(view);
+        if (isCached(obligation, moved)) {
+            return null;
+        }
+        Formula gain = new Gain(movement, readsOpen || movement.device() == IdIndex.ABSENT, influence)
+                .deriveFormula(obligation.createFormula(facts.getModel()));
+        Claim claim = new Claim(Kind.NO_CONFLICT, obligation.category.rule(), obligation.permit, view, gain);
+        BooleanSupplier stillPasses = () -> index.proveObligation(obligation, Kind.PERMIT_STILL_PASSES, moved, checker);
+        boolean isSafe = (obligation.failureCount == 0 && !gain.isConstant(false))
+                ? stillPasses.getAsBoolean() || checker.isProven(claim)
+                : checker.isProven(claim) || stillPasses.getAsBoolean();
+        return isSafe ? null : claim;
     }
 
     /** A rule about several worlds is gained if it is violated with a permit for the command, and not without. */
-    private @Nullable Claim compareVerdicts(Question question) {
-        Obligation obligation = question.obligation();
-        Claim passes = new Claim(
-                Kind.NO_CONFLICT,
-                obligation.rule(),
-                question.permit(),
-                addPermit(question.facts()),
-                obligation.formula());
-        Claim failsAlready = new Claim(
-                Kind.ALREADY_VIOLATED,
-                obligation.rule(),
-                question.permit(),
-                question.facts(),
-                not(obligation.formula()));
-        return checker.isProven(passes) || checker.isProven(failsAlready) ? null : passes;
+    private @Nullable Claim compareVerdicts(Obligation obligation) {
+        Facts view = obligation.selectReadings(facts);
+        Formula formula = obligation.createFormula(facts.getModel());
+        Claim passes =
+                new Claim(Kind.NO_CONFLICT, obligation.category.rule(), obligation.permit, addPermit(view), formula);
+        Claim failsAlready = new Claim(Kind.ALREADY_VIOLATED, passes.rule(), obligation.permit, view, not(formula));
+        return isCached(obligation, passes.facts()) || checker.isProven(passes) || checker.isProven(failsAlready)
+                ? null
+                : passes;
     }
 
-    /** A permit would add a device that is retained as open to the possible graph, which opening it does not. */
-    private Facts includeMovedWorlds(Facts view) {
-        return !command.isClose() && view.getStatus(command.device()) == 0 ? view : addPermit(view);
+    /** A support may rely on the absence of all portable earths, which no view of one node contradicts. */
+    private boolean isCached(Obligation obligation, Facts moved) {
+        return movement.device() != IdIndex.ABSENT && index.cache.findSupport(obligation, moved) != null;
     }
 
     private Facts addPermit(Facts view) {
-        return view.withStatus(command.device(), facts.getStatus(command.device()) | Status.of(command));
+        if (movement.device() == IdIndex.ABSENT) {
+            int key = facts.state().getNodeKey(movement.node1());
+            return view.withStatus(key, facts.getStatus(key) | EARTH);
+        }
+        int permit = movement.isClose() ? Status.CLOSE_PERMIT : Status.OPEN_PERMIT;
+        return view.withStatus(movement.device(), facts.getStatus(movement.device()) | permit);
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deviceRefusal why the device's own state excludes the command, so that no rule was checked
  * @param violations the rules that the command was not proven to pass, overridden ones included
- * @param conflicts for some of the permits that the command may endanger, one claim without a proof
+ * @param conflicts for some of the permits that the command may endanger, one claim without a proof. It is empty after a refusal by a tag or a LOCKED rule
  * @param authorization null if the command is refused
  */
 public record Judgment(

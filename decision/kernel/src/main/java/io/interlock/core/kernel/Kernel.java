@@ -26,6 +26,7 @@ import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,10 +45,16 @@ public final class Kernel {
     private final NetworkState state;
     private final GridModel model;
     private final Traversal traversal;
+    private final SupportCache cache;
     private @Nullable PermitIndex index;
 
     public Kernel(NetworkState state) {
+        this(state, new SupportCache(state.getModel()));
+    }
+
+    private Kernel(NetworkState state, SupportCache cache) {
         this.state = state;
+        this.cache = cache;
         model = state.getModel();
         traversal = new Traversal(model, new WorkMeter());
     }
@@ -56,13 +64,9 @@ public final class Kernel {
         return traversal.getMeter();
     }
 
-    /** Returns a kernel for {@code stateCopy} that reuses the proofs of this one. */
+    /** Returns a kernel for {@code stateCopy}. It shares the supports of this one, also across threads. */
     public Kernel copyFor(NetworkState stateCopy) {
-        Kernel copy = new Kernel(stateCopy);
-        if (index != null && stateCopy.getModel().equals(model)) {
-            copy.index = new PermitIndex(stateCopy, index.getModes(), index);
-        }
-        return copy;
+        return stateCopy.getModel().equals(model) ? new Kernel(stateCopy, cache) : new Kernel(stateCopy);
     }
 
     /**
@@ -87,61 +91,68 @@ public final class Kernel {
         int status = Status.of(state.getReading(command.device()), otherPermits);
         Facts facts = new Facts(state).withStatus(command.device(), status);
         Map<ReasonCode, Support> supports = new EnumMap<>(ReasonCode.class);
-        List<Claim> violations = movement.mayOpenAnOpenDevice(facts)
-                ? List.of()
-                : findViolations(movement, facts, modes, checker, supports);
+        List<Claim> violations = new ArrayList<>();
+        if (!movement.mayOpenAnOpenDevice(facts)) {
+            findViolations(movement, command.synchronize(), facts, modes, checker, violations, supports);
+        }
+        if (state.isTagged(command.device())
+                || violations.stream().anyMatch(claim -> isLocked(claim, movement, modes))) {
+            return new Judgment(null, violations, List.of(), null);
+        }
         boolean passesRules =
-                violations.stream().allMatch(violation -> isWaived(violation, movement, waivers, modes, checker));
-        List<Claim> conflicts = new ConflictCheck(command, facts, checker)
-                .findConflicts(getIndex(modes).listCandidates(command.device(), checker));
-        boolean isSafe = passesRules
-                && !state.isTagged(command.device())
-                && conflicts.stream().allMatch(conflict -> conflict.isPreemptedBy(movement));
-        getIndex(modes).rememberProofs(command, supports);
-        return new Judgment(
-                null, violations, conflicts, isSafe ? new Authorization(command, conflicts, supports) : null);
+                violations.stream().allMatch(violation -> isWaived(violation, movement, waivers, checker));
+        List<Claim> conflicts = new ConflictCheck(movement, facts, supports, getIndex(modes), checker).findConflicts();
+        if (!passesRules || !conflicts.stream().allMatch(conflict -> conflict.isPreemptedBy(movement))) {
+            return new Judgment(null, violations, conflicts, null);
+        }
+        // The obligations of an opening have other formulas than its own rules.
+        if (!movement.isOpening()) {
+            supports.forEach((rule, support) -> cache.putSupport(command, rule, Obligation.Scope.RETAINED, support));
+        }
+        return new Judgment(null, violations, conflicts, new Authorization(command, conflicts, supports));
     }
 
-    /** Returns the rules that closing an earthing switch at {@code node} is not proven to pass. */
-    public List<Claim> judgePortableEarth(int node, RuleModes modes, Prover prover) {
-        return findViolations(
-                Movement.ofPortableEarth(node),
-                new Facts(state),
-                modes,
-                new ClaimChecker(prover, traversal),
-                new EnumMap<>(ReasonCode.class));
+    /** Judges a portable earth at {@code node} like closing an earthing switch there. It never authorizes anything. */
+    public Judgment judgePortableEarth(int node, RuleModes modes, Prover prover) {
+        Movement movement = Movement.ofPortableEarth(node);
+        ClaimChecker checker = new ClaimChecker(prover, traversal);
+        Map<ReasonCode, Support> supports = new EnumMap<>(ReasonCode.class);
+        List<Claim> violations = new ArrayList<>();
+        findViolations(movement, false, new Facts(state), modes, checker, violations, supports);
+        List<Claim> conflicts = violations.stream().anyMatch(claim -> isLocked(claim, movement, modes))
+                ? List.of()
+                : new ConflictCheck(movement, new Facts(state), supports, getIndex(modes), checker).findConflicts();
+        return new Judgment(null, violations, conflicts, null);
     }
 
     /** Returns one of {@code commands} that is not proven to respect a hold on the section of {@code node}, or null. */
     public @Nullable OutstandingCommand findHoldViolator(int node, List<OutstandingCommand> commands, Prover prover) {
-        // Each clause of the rule needs a terminal that the held section reaches without reaching a source.
+        // Each clause of the rule needs a terminal that the held section reaches without certainly reaching a source.
         Facts facts = new Facts(state);
-        IntSet region = new IntOpenHashSet();
-        for (View view : List.of(View.CONDUCTING, View.ISOLATION)) {
-            traversal.visitRegion(
-                    new WorldSet(facts),
-                    Frame.CONDUCTING.withView(view),
-                    IntList.of(node),
-                    new Barrier(SOURCE, IntSet.of()),
-                    Long.MAX_VALUE,
-                    member -> {
-                        region.add(member);
-                        return true;
-                    });
-        }
+        ClaimChecker checker = new ClaimChecker(prover, traversal);
+        IntList region = new IntArrayList();
+        Barrier barrier = new Barrier(SOURCE, IntSet.of());
+        Stream.of(View.CONDUCTING, View.ISOLATION)
+                .forEach(view -> traversal.visitRegion(
+                        new WorldSet(facts),
+                        Frame.CONDUCTING.withView(view),
+                        IntList.of(node),
+                        barrier,
+                        Long.MAX_VALUE,
+                        region::add));
+        IntSet nodes = new IntOpenHashSet(region);
         Rule rule = ReasonCode.TAGGED.getRule();
         RuleScope scope = new RuleScope(model, IntSet.of(), node);
         for (OutstandingCommand permit : commands) {
             Movement movement = Movement.of(model, permit.command());
-            if ((region.contains(movement.node1()) || region.contains(movement.node2()))
+            if ((nodes.contains(movement.node1()) || nodes.contains(movement.node2()))
                     && !movement.mayOpenAnOpenDevice(facts)
-                    && !new ClaimChecker(prover, traversal)
-                            .isProven(new Claim(
-                                    Kind.COMMAND_PASSES,
-                                    ReasonCode.TAGGED,
-                                    permit,
-                                    facts,
-                                    rule.defineViolation(movement, scope)))) {
+                    && !checker.isProven(new Claim(
+                            Kind.COMMAND_PASSES,
+                            ReasonCode.TAGGED,
+                            permit,
+                            facts,
+                            rule.defineViolation(movement, scope)))) {
                 return permit;
             }
         }
@@ -162,38 +173,44 @@ public final class Kernel {
                 : null;
     }
 
-    private List<Claim> findViolations(
-            Movement movement, Facts facts, RuleModes modes, ClaimChecker checker, Map<ReasonCode, Support> supports) {
-        List<Claim> violations = new ArrayList<>();
+    /** A synchronizing close may wait for minutes, so a live sensor does not show that a disconnector is already loaded. */
+    private void findViolations(
+            Movement movement,
+            boolean synchronizes,
+            Facts facts,
+            RuleModes modes,
+            ClaimChecker checker,
+            List<Claim> violations,
+            Map<ReasonCode, Support> supports) {
         for (ReasonCode code : ReasonCode.CHECKED_CODES) {
             if (modes.getMode(code, model, movement) != RuleMode.DO_NOT_CHECK) {
+                Facts view = synchronizes && code == ReasonCode.DISCONNECTOR_IN_TRAVEL
+                        ? facts.withSubstitution(Facts.Substitution.LIVE_SENSORS_UNKNOWN)
+                        : facts;
                 Claim claim = new Claim(
                         Kind.COMMAND_PASSES,
                         code,
                         null,
-                        facts,
+                        view,
                         code.getRule().defineViolation(movement, RuleScope.of(model)));
-                Support support = checker.findSupport(claim);
-                if (support == null) {
+                if (!claim.formula().isConstant(false)
+                        && supports.computeIfAbsent(code, unused -> checker.findSupport(claim)) == null) {
                     violations.add(claim);
-                } else {
-                    supports.put(code, support);
                 }
             }
         }
-        return violations;
+    }
+
+    private boolean isLocked(Claim violation, Movement movement, RuleModes modes) {
+        return modes.getMode(violation.rule(), model, movement) == RuleMode.LOCKED;
     }
 
     /** An override covers an OVERRIDABLE rule that concerns no further element and depends on no unknown reading. */
     private boolean isWaived(
-            Claim violation,
-            Movement movement,
-            Map<ReasonCode, IntSet> waivers,
-            RuleModes modes,
-            ClaimChecker checker) {
+            Claim violation, Movement movement, Map<ReasonCode, IntSet> waivers, ClaimChecker checker) {
         ReasonCode code = violation.rule();
         IntSet elements = waivers.get(code);
-        if (elements == null || modes.getMode(code, model, movement) != RuleMode.OVERRIDABLE) {
+        if (elements == null) {
             return false;
         }
         Formula furtherElement = code.getRule().namesLoads() || code.getRule().namesDisconnectors()
@@ -213,8 +230,8 @@ public final class Kernel {
     }
 
     private PermitIndex getIndex(RuleModes modes) {
-        if (index == null || !index.getModes().equals(modes)) {
-            index = new PermitIndex(state, modes, null);
+        if (index == null || !index.modes.equals(modes)) {
+            index = new PermitIndex(state, modes, cache);
         }
         return index;
     }

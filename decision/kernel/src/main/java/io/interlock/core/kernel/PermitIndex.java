@@ -1,21 +1,25 @@
 package io.interlock.core.kernel;
 
-import static java.util.Objects.requireNonNull;
-
-import io.interlock.core.kernel.ProtectedPermit.Obligation;
-import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.Obligation.Category;
+import io.interlock.core.kernel.Obligation.Scope;
+import io.interlock.core.kernel.logic.Footprint;
+import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,137 +27,170 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the permits that a command may endanger. A permit is <em>indexed</em> while all its rules are proven on both
- * its current and its retained readings. Then only a device in the support of those proofs can endanger it.
+ * Finds the obligations that a command may endanger. Each one is either <em>watched</em>, under the keys of a support that
+ * agrees with its readings, so that only a device in that support can endanger it; or it is filed as unproven, under
+ * its category and terminals.
  *
  * <p>It is a cache: it follows the change log of the state when it is used, and no replica stores it.
  */
 final class PermitIndex {
-    /** The number of permits whose proofs one check may renew. */
-    private static final int MAX_RENEWAL_COUNT = 3;
+    /** The work of checking one support, or of deriving one gain. */
+    static final int STEPS_PER_OBLIGATION = 4;
 
+    /** Keys are numbered by station, so a support has few blocks of this many keys. */
+    private static final int BLOCK_SIZE = 8;
+
+    private static final int MAX_RENEWALS_PER_CHECK = 3;
+
+    final RuleModes modes;
+    final SupportCache cache;
     private final NetworkState state;
-    private final RuleModes modes;
-    private final Int2ObjectMap<List<ProtectedPermit>> permitsByDevice = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<List<ProtectedPermit>> permitsByKey = new Int2ObjectOpenHashMap<>();
-    private final Map<ProtectedPermit, IntSet> keysByPermit = new LinkedHashMap<>();
-    private final SequencedSet<ProtectedPermit> unindexedPermits = new LinkedHashSet<>();
-    private long changeCount;
-    private Map<Command, Map<ReasonCode, Support>> latestProofs = Map.of();
+    private final Int2ObjectMap<List<Obligation>> obligationsByDevice = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Set<Obligation>> watchedByBlock = new Int2ObjectOpenHashMap<>();
+    private final Map<Category, Group> groupsByCategory = new LinkedHashMap<>();
 
-    /** {@code original}, if not null, is an index with the same model and modes whose proofs are reused. */
-    PermitIndex(NetworkState state, RuleModes modes, @Nullable PermitIndex original) {
+    /** The obligations without a support, for which none has been searched yet. */
+    private final SequencedSet<Obligation> renewalQueue = new LinkedHashSet<>();
+
+    private long changeCount = Integer.MIN_VALUE;
+
+    /** The unproven obligations of one category. */
+    record Group(Category category, Footprint footprint, Int2ObjectMap<Set<Obligation>> unprovenByNode) {}
+
+    PermitIndex(NetworkState state, RuleModes modes, SupportCache cache) {
         this.state = state;
         this.modes = modes;
-        changeCount = state.getChangeCount();
-        for (int device : state.listOutstandingDevices()) {
-            loadPermits(device, original == null ? List.of() : original.getPermits(device));
-        }
+        this.cache = cache;
     }
 
-    RuleModes getModes() {
-        return modes;
-    }
-
-    /** Keeps the proofs of the latest command, for the permit that may follow. */
-    void rememberProofs(Command command, Map<ReasonCode, Support> supports) {
-        latestProofs = Map.of(command, supports);
-    }
-
-    private void applyChanges() {
-        Set<ProtectedPermit> changedPermits = new LinkedHashSet<>();
-        boolean isReplayed = state.replayChanges(changeCount, key -> {
-            updateDevice(key);
-            changedPermits.addAll(permitsByKey.getOrDefault(key, List.of()));
-        });
-        if (!isReplayed) {
-            IntStream.of(permitsByDevice.keySet().toIntArray()).forEach(this::updateDevice);
-            IntStream.of(state.listOutstandingDevices()).forEach(this::updateDevice);
-            changedPermits.addAll(keysByPermit.keySet());
+    /** Applies all changes of the state before anything that may throw, and then renews a few proofs. */
+    void applyChanges(ClaimChecker checker) {
+        IntSet devices = new IntLinkedOpenHashSet();
+        IntSet blocks = new IntLinkedOpenHashSet();
+        if (!state.replayChanges(changeCount, key -> {
+            blocks.add(key / BLOCK_SIZE);
+            if (obligationsByDevice.containsKey(key)
+                    || !state.getOutstanding(key).isEmpty()) {
+                devices.add(key);
+            }
+        })) {
+            devices.addAll(obligationsByDevice.keySet());
+            devices.addAll(IntList.of(state.listOutstandingDevices()));
         }
         changeCount = state.getChangeCount();
-        for (ProtectedPermit permit : changedPermits) {
-            if (keysByPermit.containsKey(permit) && !isProven(permit)) {
-                updateDevice(permit.permit.command().device());
+        Facts current = new Facts(state);
+        Set<Obligation> changed = new LinkedHashSet<>();
+        devices.forEach(device -> replaceObligations(device, current, changed));
+        blocks.forEach(block -> changed.addAll(getWatchers(block * BLOCK_SIZE)));
+        changed.forEach(obligation -> updateSupport(obligation, current));
+        checker.traversal().getMeter().addSteps((long) STEPS_PER_OBLIGATION * changed.size());
+        for (int count = 0; count < MAX_RENEWALS_PER_CHECK && !renewalQueue.isEmpty(); count++) {
+            Obligation obligation = renewalQueue.removeFirst();
+            proveObligation(obligation, Claim.Kind.PERMIT_PASSES, obligation.selectReadings(current), checker);
+        }
+    }
+
+    /** Returns the watched obligations whose support may have {@code key}. */
+    Set<Obligation> getWatchers(int key) {
+        return watchedByBlock.getOrDefault(key / BLOCK_SIZE, Set.of());
+    }
+
+    Collection<Group> getGroups() {
+        return groupsByCategory.values();
+    }
+
+    /** Returns all obligations, watched or not. */
+    Stream<Obligation> streamObligations() {
+        return obligationsByDevice.values().stream().flatMap(List::stream);
+    }
+
+    /** Returns whether {@code obligation} is proven on {@code facts}, and keeps the support for later commands. */
+    boolean proveObligation(Obligation obligation, Claim.Kind kind, Facts facts, ClaimChecker checker) {
+        Category category = obligation.category;
+        Support support = checker.findSupport(
+                new Claim(kind, category.rule(), obligation.permit, facts, obligation.createFormula(state.getModel())));
+        obligation.failureCount = support == null ? obligation.failureCount + 1 : 0;
+        if (support != null) {
+            cache.putSupport(obligation.permit.command(), category.rule(), category.scope(), support);
+            Support valid = cache.findSupport(obligation, obligation.selectReadings(new Facts(state)));
+            setSupport(obligation, valid == null ? obligation.support : valid);
+        }
+        return support != null;
+    }
+
+    /** An opening rule protects a permit only when it is LOCKED. */
+    private void replaceObligations(int device, Facts current, Set<Obligation> added) {
+        for (Obligation obligation :
+                Objects.requireNonNullElse(obligationsByDevice.remove(device), List.<Obligation>of())) {
+            fileObligation(obligation, false);
+            renewalQueue.remove(obligation);
+        }
+        for (OutstandingCommand permit : state.getOutstanding(device)) {
+            Movement movement = Movement.of(state.getModel(), permit.command());
+            List<Obligation> obligations = obligationsByDevice.computeIfAbsent(device, unused -> new ArrayList<>());
+            for (ReasonCode rule : ReasonCode.CHECKED_CODES) {
+                RuleMode mode = modes.getMode(rule, state.getModel(), movement);
+                if (mode == RuleMode.LOCKED || (mode == RuleMode.OVERRIDABLE && !rule.isOpeningRule())) {
+                    for (Scope scope : Scope.values()) {
+                        Obligation obligation = new Obligation(permit, movement, rule, scope);
+                        if ((scope != Scope.ADJACENT
+                                        || (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL && movement.isConnecting()))
+                                && obligation.category.countsForAnyCommand()
+                                && !getGroup(obligation).footprint().isEmpty()
+                                && !obligation.isExempt(current)) {
+                            obligations.add(obligation);
+                            added.add(obligation);
+                        }
+                    }
+                }
             }
         }
     }
 
-    /** Returns all permits except the indexed ones that do not depend on {@code device}. */
-    List<ProtectedPermit> listCandidates(int device, ClaimChecker checker) {
-        applyChanges();
-        Facts facts = new Facts(state);
-        int renewalCount = 0;
-        for (Iterator<ProtectedPermit> permits = unindexedPermits.iterator(); permits.hasNext(); ) {
-            ProtectedPermit permit = permits.next();
-            if (indexIfProven(permit)) {
-                permits.remove();
-            } else if (renewalCount < MAX_RENEWAL_COUNT && permit.renewProofs(facts, checker)) {
-                renewalCount++;
+    private void updateSupport(Obligation obligation, Facts current) {
+        Facts facts = obligation.selectReadings(current);
+        if (obligation.support == null || !obligation.support.agreesWith(facts)) {
+            setSupport(obligation, cache.findSupport(obligation, facts));
+            // Few permits in a silent station have a proof.
+            if (obligation.support == null && !Status.isSilent(facts.getStatus(obligation.movement.device()))) {
+                renewalQueue.add(obligation);
             }
         }
-        List<ProtectedPermit> candidates = new ArrayList<>(permitsByKey.getOrDefault(device, List.of()));
-        candidates.addAll(unindexedPermits);
-        return candidates;
     }
 
-    private boolean indexIfProven(ProtectedPermit permit) {
-        if (!isProven(permit)) {
-            return false;
-        }
-        IntSet keys = new IntOpenHashSet();
-        permit.obligations.forEach(
-                obligation -> keys.addAll(requireNonNull(obligation.support()).getKeys()));
-        keys.forEach(key ->
-                permitsByKey.computeIfAbsent(key, unused -> new ArrayList<>(1)).add(permit));
-        keysByPermit.put(permit, keys);
-        return true;
+    private void setSupport(Obligation obligation, @Nullable Support support) {
+        fileObligation(obligation, false);
+        obligation.support = support;
+        fileObligation(obligation, true);
     }
 
-    private boolean isProven(ProtectedPermit permit) {
-        Facts facts = new Facts(state);
-        return permit.isProven(facts) && permit.isProven(facts.withRetainedReadings(permit.permit));
-    }
-
-    private List<ProtectedPermit> getPermits(int device) {
-        return permitsByDevice.getOrDefault(device, List.of());
-    }
-
-    private void updateDevice(int device) {
-        List<ProtectedPermit> previous = Objects.requireNonNullElse(permitsByDevice.remove(device), List.of());
-        previous.forEach(this::removePermit);
-        loadPermits(device, previous);
-    }
-
-    private void loadPermits(int device, List<ProtectedPermit> previous) {
-        for (OutstandingCommand outstanding : state.getOutstanding(device)) {
-            List<Obligation> obligations = previous.stream()
-                    .filter(other -> other.permit.command().equals(outstanding.command()))
-                    .map(other -> other.obligations)
-                    .findFirst()
-                    .orElseGet(() -> ProtectedPermit.listObligations(
-                            outstanding.command(),
-                            state.getModel(),
-                            modes,
-                            latestProofs.getOrDefault(outstanding.command(), Map.of())));
-            ProtectedPermit permit = new ProtectedPermit(outstanding, obligations);
-            permitsByDevice.computeIfAbsent(device, unused -> new ArrayList<>()).add(permit);
-            unindexedPermits.addFirst(permit);
-        }
-    }
-
-    private void removePermit(ProtectedPermit permit) {
-        unindexedPermits.remove(permit);
-        Objects.requireNonNullElse(keysByPermit.remove(permit), IntSet.of()).forEach(key -> {
-            List<ProtectedPermit> permits = permitsByKey.get(key);
-            permits.remove(permit);
-            if (permits.isEmpty()) {
-                permitsByKey.remove(key);
+    /** Adds {@code obligation} to the lists for its support, or to those for its terminals; or removes it from them. */
+    private void fileObligation(Obligation obligation, boolean isAdded) {
+        Support support = obligation.support;
+        Int2ObjectMap<Set<Obligation>> map =
+                support == null ? getGroup(obligation).unprovenByNode() : watchedByBlock;
+        for (int key : support == null ? obligation.movement.getTerminals() : support.getKeys()) {
+            int index = support == null ? key : key / BLOCK_SIZE;
+            if (isAdded) {
+                map.computeIfAbsent(index, unused -> new LinkedHashSet<>()).add(obligation);
+            } else if (map.containsKey(index)
+                    && map.get(index).remove(obligation)
+                    && map.get(index).isEmpty()) {
+                map.remove(index);
             }
-        });
+        }
+    }
+
+    private Group getGroup(Obligation obligation) {
+        return groupsByCategory.computeIfAbsent(
+                obligation.category,
+                category -> new Group(
+                        category,
+                        new Footprint(obligation.createFormula(state.getModel())),
+                        new Int2ObjectLinkedOpenHashMap<>()));
     }
 }

@@ -3,7 +3,7 @@ package io.interlock.core.kernel;
 import io.interlock.core.kernel.logic.Step;
 import java.util.List;
 
-/** The untrusted source of proofs. Whatever it does, it can cause a refusal, but no unsafe permit. */
+/** The untrusted source of proofs. Whatever it does, it can cause a refusal, but no unsafe permit. It may also throw. */
 @FunctionalInterface
 public interface Prover {
     /** Returns a proof of {@code claim}, or an empty list. */

@@ -5,6 +5,7 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
@@ -39,9 +40,13 @@ final class EarthIndex {
         }
         changeCount = state.getChangeCount();
         boolean includesUncertain =
-                atom.frame().mode() != Mode.WORLD && atom.frame().mode() != Mode.CERTAIN;
-        if (closedDevices.size() + state.getEarthedNodes().size() + (includesUncertain ? uncertainDevices.size() : 0)
-                > maxCount) {
+                (atom.frame().mode() != Mode.WORLD && atom.frame().mode() != Mode.CERTAIN)
+                        || worlds.getFacts().substitution() == Facts.Substitution.UNKNOWN_POINTS_ACTIVE;
+        if (worlds.getFacts().replacedKey() >= state.getNodeKey(0)
+                || closedDevices.size()
+                                + state.getEarthedNodes().size()
+                                + (includesUncertain ? uncertainDevices.size() : 0)
+                        > maxCount) {
             return null;
         }
         IntList nodes = new IntArrayList(state.getEarthedNodes());

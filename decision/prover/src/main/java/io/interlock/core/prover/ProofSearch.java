@@ -61,6 +61,7 @@ public final class ProofSearch implements Prover {
     @Override
     public List<Step> findProof(Claim claim) {
         Solution solution = switch (claim.kind()) {
+            case PASSES_WITHOUT_SENSORS, ONLY_REDUCES_CURRENT -> solveBriefly(claim.formula(), claim.facts());
             case COMMAND_PASSES, NO_FURTHER_ELEMENT ->
                 selectUnknownValues(claim, solveFormula(claim.formula(), claim.facts()));
             case INDEPENDENT_OF_UNKNOWNS, ALREADY_VIOLATED ->

@@ -7,6 +7,7 @@ import static io.interlock.core.state.StateFixtures.assertRefused;
 import static io.interlock.core.state.StateFixtures.assertRejected;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
@@ -69,6 +70,59 @@ class HoldTest {
         interlock.executeInField(unearthing);
         Decision closing = interlock.requestAndDispatch("b.Q9", CLOSE);
         assertRejected(Rejection.Kind.CONFLICT, closing.permitId(), () -> addHold(interlock, "a.spur"));
+    }
+
+    @Test
+    void keepsAnEarthBehindABreakerWhenTheRemoteStationFallsSilent() {
+        TestInterlock interlock = createLineBehindBreaker(Position.CLOSED);
+        addHold(interlock, "held");
+        interlock.advanceTime(3_000, "B");
+
+        assertRefused(interlock.requestAndDispatch("B", OPEN), ReasonCode.TAGGED);
+    }
+
+    @Test
+    void warnsOfTheHoldIfAReadingOnThePathToItsEarthIsUnknown() {
+        TestInterlock interlock = createLineBehindBreaker(Position.CLOSED);
+        Tag hold = addHold(interlock, "held");
+        interlock.changePoint("E", PointValue.INTERMEDIATE);
+
+        Decision opening = interlock.requestAndDispatch("B", OPEN);
+
+        assertAccepted(opening);
+        assertThat(opening.notes()).singleElement().asString().contains("Warning", hold.id(), "carol");
+    }
+
+    @Test
+    void raisesTheAlarmForAPortableEarthThatEndangersADispatchedOpening() {
+        TestInterlock interlock = createLineBehindBreaker(Position.OPEN);
+        addHold(interlock, "held");
+        Decision opening = interlock.requestAndDispatch("B", OPEN);
+        assertRefused(interlock.requestAndDispatch("E", CLOSE), ReasonCode.PERMIT_CONFLICT);
+        Request.AddTag earth = new Request.AddTag(null, TagKind.PORTABLE_EARTH, null, "bay", null, "tower 4");
+
+        assertRejected(Rejection.Kind.CONFLICT, opening.permitId(), () -> interlock.submitRequest("carol", earth));
+        Tag applied = (Tag) interlock.submitRequest(
+                "carol", new Request.AddTag(null, TagKind.PORTABLE_EARTH, null, "bay", null, "tower 4", true, null));
+
+        assertThat(applied.warning()).contains(opening.permitId());
+        assertThat(interlock
+                        .getState()
+                        .findAlarm(AlarmCode.PORTABLE_EARTH_UNSAFE, "A")
+                        .elements())
+                .containsExactly(applied.id());
+    }
+
+    /** (E)- bay -[B]- held ==== remote -/Q/- G, with Q open in station B. */
+    private static TestInterlock createLineBehindBreaker(Position earthPosition) {
+        return new TestInterlock(new TestNetworkBuilder()
+                .addEarthingSwitch("E", "bay", earthPosition)
+                .addBreaker("B", "bay", "held", Position.CLOSED)
+                .selectStation("B")
+                .addDisconnector("Q", "remote", "bus", Position.OPEN)
+                .addSource("G", "bus")
+                .addLine("L", "held", "remote")
+                .buildDefinition());
     }
 
     private static Tag addHold(TestInterlock interlock, String node) {

@@ -49,15 +49,26 @@ class OpeningTest {
     @ParameterizedTest
     @EnumSource(names = {"OPEN", "INTERMEDIATE", "FAULTY", "UNCONFIRMED", "BAD_QUALITY"})
     void discardsARetainedValueThatALateReportContradicts(PointValue value) {
+        interlock = new TestInterlock(new TestNetworkBuilder()
+                .addSource("G", "bus")
+                .addLoad("D", "bay")
+                .addDisconnector("Q2", "bus", "bay", Position.OPEN)
+                .addBreaker("coupler", "bus", "bay", Position.CLOSED)
+                .addBreaker("bypass", "bus", "bay", Position.CLOSED)
+                .buildDefinition());
         assertAccepted(interlock.requestAndDispatch("Q2", CLOSE));
         interlock.advanceSilently(3_000);
+        // This check indexes the permit on its retained readings.
+        Decision first = requestOpening("bypass");
+        assertAccepted(first);
+        interlock.submitRequest("bob", new Request.CancelPermit(null, first.permitId()));
         interlock.sendReports(
                 "g1",
                 interlock
                         .createChangeReport("coupler", value, PointValue.CLOSED)
                         .withWatermark(null));
         assertThat(interlock.getReading("coupler")).isEqualTo(Reading.STALE);
-        assertThat(requestOpening("b.ab").outcome())
+        assertThat(requestOpening("bypass").outcome())
                 .isEqualTo(value == PointValue.BAD_QUALITY ? Outcome.PERMITTED : Outcome.REFUSED);
     }
 

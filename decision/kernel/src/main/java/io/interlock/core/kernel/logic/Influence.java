@@ -2,7 +2,10 @@ package io.interlock.core.kernel.logic;
 
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
+import static io.interlock.core.kernel.network.Feature.HOLD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
+import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.logic.Formula.Literal;
@@ -60,15 +63,6 @@ public final class Influence {
         boolean containsNode(int node) {
             return nodes == null || nodes.contains(node);
         }
-
-        boolean containsAny(IntList candidates) {
-            for (int index = 0; index < candidates.size(); index++) {
-                if (containsNode(candidates.getInt(index))) {
-                    return true;
-                }
-            }
-            return false;
-        }
     }
 
     /**
@@ -82,16 +76,42 @@ public final class Influence {
         worlds = new WorldSet(facts);
     }
 
-    /** Returns false only if the {@link Gain} of the formula with {@code footprint} is the constant false. */
-    public boolean mayAffect(Footprint footprint) {
+    /**
+     * Returns sets of nodes. The {@link Gain} of a formula with {@code footprint} is false unless one of them has an end of
+     * an atom outside its quantified elements. Returns null if any formula may gain.
+     */
+    public @Nullable Set<IntSet> findRegions(Footprint footprint) {
+        Set<IntSet> regions = Collections.newSetFromMap(new IdentityHashMap<>());
         for (Literal literal : footprint.literals) {
             for (Region region : listRegions(literal)) {
-                if ((region.features() & footprint.elementFeatures) != 0 || region.containsAny(footprint.nodes)) {
-                    return true;
+                if (region.nodes() == null || (region.features() & footprint.elementFeatures) != 0) {
+                    return null;
+                }
+                regions.add(region.nodes());
+            }
+        }
+        return regions;
+    }
+
+    /**
+     * Returns the nodes at which the movement can make a permit violate a hold, or null for all. Each clause needs a
+     * held section that, after the movement, reaches a terminal of both devices and no source.
+     */
+    public @Nullable Set<IntSet> findHoldRegions() {
+        boolean shrinksZone = !movement.isClose() && movement.kind() != SwitchKind.BREAKER;
+        Set<IntSet> regions = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (View view : shrinksZone ? List.of(View.CONDUCTING, View.ISOLATION) : List.of(View.CONDUCTING)) {
+            Barrier barrier = new Barrier(view == View.ISOLATION ? SOURCE | UNHELD_LOAD : SOURCE, IntSet.of());
+            for (int terminal : movement.getTerminals()) {
+                Region region = exploreRegion(movement.getFrameAfter().withView(view), terminal, barrier, stepLimit);
+                if (region.nodes() == null) {
+                    return null;
+                } else if ((region.features() & HOLD) != 0) {
+                    regions.add(region.nodes());
                 }
             }
         }
-        return false;
+        return regions;
     }
 
     /** Returns false only if {@code atom} never needs a path that enters the device at {@code terminal}. */
@@ -223,15 +243,19 @@ public final class Influence {
         Frame open = Frame.CONDUCTING.withView(view).withPosition(movement.device(), false);
         Barrier barrier = new Barrier(
                 barrierFeatures, IntSet.of(terminal == movement.node1() ? movement.node2() : movement.node1()));
+        return exploreRegion(open, terminal, barrier, limit);
+    }
+
+    private Region exploreRegion(Frame frame, int start, Barrier barrier, long limit) {
         IntList nodes = new IntArrayList();
-        if (!traversal.visitRegion(worlds, open, IntList.of(terminal), barrier, limit, nodes::add)) {
+        if (!traversal.visitRegion(worlds, frame, IntList.of(start), barrier, limit, nodes::add)) {
             return UNBOUNDED;
         }
         int features = Feature.NONE;
         for (int node : nodes.toIntArray()) {
-            if (worlds.hasFeature(open, node, ~features, Truth.UNCERTAIN)) {
+            if (worlds.hasFeature(frame, node, ~features, Truth.UNCERTAIN)) {
                 for (int feature = 1; feature <= Feature.LAST; feature *= 2) {
-                    features |= worlds.hasFeature(open, node, feature, Truth.UNCERTAIN) ? feature : 0;
+                    features |= worlds.hasFeature(frame, node, feature, Truth.UNCERTAIN) ? feature : 0;
                 }
             }
         }

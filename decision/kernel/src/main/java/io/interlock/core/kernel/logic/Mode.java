@@ -3,6 +3,8 @@ package io.interlock.core.kernel.logic;
 import static io.interlock.core.kernel.logic.Formula.allOf;
 
 import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.network.Support;
+import java.util.Arrays;
 import java.util.function.Function;
 
 /** How a {@link Frame} turns the {@link Status} of a point into its value. A world decides the UNCERTAIN ones. */
@@ -23,6 +25,15 @@ public enum Mode {
     UNKNOWN_ACTIVE,
     /** As {@link #WORLD}, but a proof may select the unknown values: one that avoids it refutes a violation for all. */
     UNKNOWN_SELECTED;
+
+    /** For each mode and status, the statuses with the same value. A proof for both values of a world needs none. */
+    static final int[][] REQUIREMENTS = Arrays.stream(values())
+            .map(mode -> Arrays.stream(Support.createRequirements(
+                            status -> mode.getValue(status).ordinal()))
+                    .map(statuses ->
+                            mode == WORLD && (statuses & (1 << Status.UNKNOWN)) != 0 ? Support.ANY_STATUS : statuses)
+                    .toArray())
+            .toArray(int[][]::new);
 
     /** Returns a condition that follows if {@code formula} holds for every value of the unknown readings. */
     public static Formula requireForAllUnknowns(Function<Mode, Formula> formula) {

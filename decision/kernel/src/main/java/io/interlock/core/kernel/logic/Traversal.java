@@ -1,5 +1,7 @@
 package io.interlock.core.kernel.logic;
 
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -39,11 +41,14 @@ public final class Traversal {
         long previousNumber = componentNumber;
         seeds.clear();
         seeds.addAll(starts);
+        Support.Recorder recorder =
+                frame.mode() == Mode.WORLD ? worlds.getFacts().recorder() : null;
         for (int seedIndex = 0; seedIndex < seeds.size(); seedIndex++) {
             if (componentNumbers[seeds.getInt(seedIndex)] > previousNumber) {
                 continue;
             }
             int seedCount = seeds.size();
+            int readCount = recorder == null ? 0 : recorder.getKeys().size();
             boolean isBlocked = false;
             componentNumber++;
             component.clear();
@@ -57,6 +62,11 @@ public final class Traversal {
                 isBlocked = barrier.nodes().contains(node)
                         || worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE)
                         || !expandNode(worlds, frame, node, previousNumber);
+            }
+            if (recorder != null) {
+                // A component is blocked by its closed switches alone, and any other is bounded by its open ones.
+                recorder.discardReads(
+                        readCount, Mode.REQUIREMENTS[Mode.WORLD.ordinal()][isBlocked ? 0 : Status.ACTIVE]);
             }
             if (isBlocked) {
                 seeds.size(seedCount);

@@ -2,7 +2,6 @@ package io.interlock.core.kernel.logic;
 
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
-import static io.interlock.core.kernel.network.Feature.HOLD;
 import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 import static io.interlock.core.kernel.network.Feature.REPORTED_LIVE_SENSOR;
@@ -68,7 +67,9 @@ public final class WorldSet {
         if (fixedValue != Truth.UNCERTAIN) {
             return fixedValue;
         }
-        int status = facts.getStatus(point);
+        int status = selection == null
+                ? facts.getStatus(point, Mode.REQUIREMENTS[frame.mode().ordinal()])
+                : facts.getStatus(point);
         Truth value = frame.mode().getValue(status);
         if (value != Truth.UNCERTAIN) {
             return value;
@@ -110,11 +111,12 @@ public final class WorldSet {
         }
         if ((features & UNHELD_LOAD) != 0
                 && (featureIndex.getFixedFeatures(node) & LOAD) != 0
-                && (facts.getTagFeatures(node) & HELD_LOAD) == 0) {
+                && !facts.hasTagFeature(node, HELD_LOAD)) {
             return true;
         }
-        return (features & (EARTH | REPORTED_EARTH | HOLD | HELD_LOAD)) != 0
-                && (facts.getTagFeatures(node) & features) != 0;
+        // The certain graph lacks a portable earth that is only about to be applied.
+        return facts.hasTagFeature(
+                node, frame.mode() == Mode.CERTAIN ? Feature.addSpecialCases(features) & ~EARTH : features);
     }
 
     /** Returns whether "{@code point} gives its nodes one of {@code features}" has at least the value {@code bound}. */
@@ -122,11 +124,11 @@ public final class WorldSet {
         int candidates = featureIndex.getPointFeatures(point) & features;
         return switch (candidates) {
             case Feature.NONE -> false;
-            case TRAVELING_DISCONNECTOR -> (facts.getStatus(point) & Status.IN_TRAVEL) != 0;
+            case TRAVELING_DISCONNECTOR -> facts.hasAnyFlag(point, Status.IN_TRAVEL);
             case UNKNOWN_DISCONNECTOR, UNKNOWN_DISCONNECTOR | TRAVELING_DISCONNECTOR ->
-                (facts.getStatus(point) & Status.UNKNOWN) != 0;
+                facts.hasAnyFlag(point, Status.UNKNOWN);
             case REPORTED_EARTH, REPORTED_LIVE_SENSOR ->
-                (facts.getStatus(point) & Status.ACTIVE) != 0
+                facts.hasAnyFlag(point, Status.ACTIVE)
                         && getPointValue(frame, point).isAtLeast(bound);
             default -> getPointValue(frame, point).isAtLeast(bound);
         };

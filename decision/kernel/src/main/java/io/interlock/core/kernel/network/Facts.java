@@ -11,50 +11,57 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A read-only view of a {@link NetworkState}, and the only input of a proof besides the model. */
-public final class Facts {
-    private static final int IMPOSSIBLE_STATUS = -1;
+/**
+ * A read-only view of a {@link NetworkState}, and the only input of a proof besides the model.
+ *
+ * @param checkVersion selects the {@link RetainedReadings} that replace unknown ones
+ * @param replacedKey the one key that has {@code replacedStatus} instead of its own, or {@link IdIndex#ABSENT}
+ */
+public record Facts(
+        NetworkState state,
+        long checkVersion,
+        int replacedKey,
+        int replacedStatus,
+        Substitution substitution,
+        Support.@Nullable Recorder recorder) {
+    private static final int[][] REQUIREMENTS_BY_FLAGS = IntStream.range(0, Support.STATUS_COUNT)
+            .mapToObj(flags -> Support.createRequirements(status -> (status & flags) == 0 ? 0 : 1))
+            .toArray(int[][]::new);
+    private static final int[] EXACT_REQUIREMENTS = Support.createRequirements(status -> status);
 
-    private final NetworkState state;
-    private final @Nullable OutstandingCommand retainingPermit;
-    private final int replacedDevice;
-    private final int replacedStatus;
-    private final Support.@Nullable Recorder recorder;
+    /** A replacement of a whole class of readings. */
+    public enum Substitution {
+        NONE,
+        LIVE_SENSORS_UNKNOWN,
+        /** Every unknown point without a permit is closed or live. */
+        UNKNOWN_POINTS_ACTIVE
+    }
 
     /** Creates the view of the current readings. */
     public Facts(NetworkState state) {
-        this(state, null, IdIndex.ABSENT, 0, null);
-    }
-
-    private Facts(
-            NetworkState state,
-            @Nullable OutstandingCommand retainingPermit,
-            int replacedDevice,
-            int replacedStatus,
-            Support.@Nullable Recorder recorder) {
-        this.state = state;
-        this.retainingPermit = retainingPermit;
-        this.replacedDevice = replacedDevice;
-        this.replacedStatus = replacedStatus;
-        this.recorder = recorder;
+        this(state, OutstandingCommand.NO_RETENTION, IdIndex.ABSENT, 0, Substitution.NONE, null);
     }
 
     public Facts withRetainedReadings(OutstandingCommand permit) {
-        return new Facts(state, permit, replacedDevice, replacedStatus, recorder);
+        return new Facts(state, permit.checkVersion(), replacedKey, replacedStatus, substitution, recorder);
     }
 
     public Facts withCurrentReadings() {
-        return new Facts(state, null, replacedDevice, replacedStatus, recorder);
+        return new Facts(state).withStatus(replacedKey, replacedStatus);
     }
 
-    /** Returns a view in which {@code device}, and no other, has a {@code status} that may differ from the state's. */
-    public Facts withStatus(int device, int status) {
-        return new Facts(state, retainingPermit, device, status, recorder);
+    /** Returns a view in which {@code key}, and no other, has a {@code status} that may differ from the state's. */
+    public Facts withStatus(int key, int status) {
+        return new Facts(state, checkVersion, key, status, substitution, recorder);
+    }
+
+    public Facts withSubstitution(Substitution newSubstitution) {
+        return new Facts(state, checkVersion, replacedKey, replacedStatus, newSubstitution, recorder);
     }
 
     /** Returns a view that reports every read to {@code newRecorder}. */
     public Facts withRecorder(Support.Recorder newRecorder) {
-        return new Facts(state, retainingPermit, replacedDevice, replacedStatus, newRecorder);
+        return new Facts(state, checkVersion, replacedKey, replacedStatus, substitution, newRecorder);
     }
 
     public GridModel getModel() {
@@ -66,50 +73,68 @@ public final class Facts {
     }
 
     public int getStatus(int key) {
-        int status = key == replacedDevice ? replacedStatus : state.getStatus(key);
-        if (retainingPermit != null && (status & Status.UNKNOWN) != 0) {
-            Reading retained = state.getRetainedReadings().findReading(key, retainingPermit.checkVersion());
+        return getStatus(key, EXACT_REQUIREMENTS);
+    }
+
+    /** {@code requirements} has, for each status, the set of statuses with which the caller's conclusion stays true. */
+    public int getStatus(int key, int[] requirements) {
+        int status = key == replacedKey ? replacedStatus : state.getStatus(key);
+        if (checkVersion != OutstandingCommand.NO_RETENTION && (status & Status.UNKNOWN) != 0) {
+            Reading retained = state.getRetainedReadings().findReading(key, checkVersion);
             status = retained == null ? status : (status & Status.PERMITS) | Status.of(retained);
         }
+        if (substitution != Substitution.NONE && key < state.getNodeKey(0)) {
+            status = substituteStatus(key, status);
+        }
         if (recorder != null) {
-            recorder.recordStatus(key, status);
+            recorder.recordRequirement(key, requirements[status]);
         }
         return status;
     }
 
-    /** Returns the features that holds and portable earths give {@code node}. */
-    public int getTagFeatures(int node) {
-        return getStatus(state.getNodeKey(node));
+    public boolean hasAnyFlag(int key, int flags) {
+        return (getStatus(key, REQUIREMENTS_BY_FLAGS[flags]) & flags) != 0;
+    }
+
+    /** Returns whether a hold or portable earth gives {@code node} one of {@code features}. */
+    public boolean hasTagFeature(int node, int features) {
+        return (features & Feature.TAGS) != 0 && hasAnyFlag(state.getNodeKey(node), features & Feature.TAGS);
     }
 
     /** Returns all nodes that can have one of {@code features}, or null unless portable earths are the only such nodes. */
     public @Nullable IntList listCarrierNodes(int features) {
-        if (features == HOLD && getStatus(state.getAnyHoldKey()) == 0) {
+        if (features == HOLD && !hasAnyFlag(state.getGridKey(), HOLD)) {
             return IntList.of();
         }
         int absentFeatures =
                 (EARTH | REPORTED_EARTH | LIVE_SENSOR) & ~getFeatureIndex().getModelFeatures();
-        if ((features & ~absentFeatures) != 0) {
+        if ((features & ~absentFeatures) != 0 || replacedKey >= state.getNodeKey(0)) {
             return null;
         }
-        if ((features & (EARTH | REPORTED_EARTH)) == 0) {
+        if ((features & (EARTH | REPORTED_EARTH)) == 0 || !hasAnyFlag(state.getGridKey(), EARTH)) {
             return IntList.of();
         }
-        if (recorder != null) {
-            recorder.recordEarthedNodes(state.getEarthedNodes());
-        }
+        recordUnwatchableRead();
         return state.getEarthedNodes();
     }
 
-    /** Returns the switches in travel. No support can express that there are no others. */
+    /** Returns the switches in travel. */
     public IntStream streamTravelingDevices() {
-        if (recorder != null) {
-            recorder.recordStatus(state.getAnyHoldKey(), IMPOSSIBLE_STATUS);
-        }
+        recordUnwatchableRead();
         return state.streamTravelingDevices();
     }
 
-    IntList getEarthedNodes() {
-        return state.getEarthedNodes();
+    /** No support can express that a list is complete, so no facts agree with one that relies on it. */
+    private void recordUnwatchableRead() {
+        if (recorder != null) {
+            recorder.recordRequirement(state.getGridKey(), 0);
+        }
+    }
+
+    private int substituteStatus(int point, int status) {
+        if (substitution == Substitution.LIVE_SENSORS_UNKNOWN) {
+            return status == Status.ACTIVE && !getModel().isSwitch(point) ? Status.UNKNOWN : status;
+        }
+        return (status & (Status.UNKNOWN | Status.PERMITS)) == Status.UNKNOWN ? Status.ACTIVE : status;
     }
 }

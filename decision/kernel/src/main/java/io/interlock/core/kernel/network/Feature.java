@@ -4,7 +4,7 @@ package io.interlock.core.kernel.network;
 public final class Feature {
     public static final int NONE = 0;
 
-    /** A closed earthing switch or a portable earth. */
+    /** A closed earthing switch or a portable earth. As a tag without {@link #REPORTED_EARTH}, it is about to be applied. */
     public static final int EARTH = 1;
 
     /** An {@link #EARTH} that is portable or reads CLOSED, as opposed to one that a world only assumes closed. */
@@ -38,6 +38,9 @@ public final class Feature {
 
     /** The highest flag. */
     public static final int LAST = REPORTED_LIVE_SENSOR;
+
+    /** The features that a hold or a portable earth gives a node. */
+    public static final int TAGS = EARTH | REPORTED_EARTH | HOLD | HELD_LOAD;
 
     public static final int VOLTAGE = SOURCE | LIVE_SENSOR;
 

@@ -6,6 +6,7 @@ import static io.interlock.core.kernel.network.Feature.HOLD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
 import io.interlock.core.model.GridModel;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
@@ -55,7 +56,7 @@ public class NetworkState {
     public NetworkState(GridModel model) {
         this.model = model;
         featureIndex = new FeatureIndex(model);
-        retainedReadings = new RetainedReadings();
+        retainedReadings = new RetainedReadings(new Int2ObjectLinkedOpenHashMap<>(), this::updatePoint);
         readings = new byte[model.getPoints().size()];
         statuses = new byte[readings.length + model.getNodes().size() + 1];
         Arrays.fill(readings, (byte) Reading.NEVER_REPORTED.ordinal());
@@ -65,7 +66,7 @@ public class NetworkState {
     protected NetworkState(NetworkState original) {
         model = original.model;
         featureIndex = original.featureIndex;
-        retainedReadings = new RetainedReadings(original.retainedReadings);
+        retainedReadings = original.retainedReadings.copyWithListener(this::updatePoint);
         readings = original.readings.clone();
         statuses = original.statuses.clone();
         outOfServiceSensors.or(original.outOfServiceSensors);
@@ -154,14 +155,12 @@ public class NetworkState {
     public final void setHolds(int section, List<Hold> holds) {
         storeList(holdsBySection, section, holds);
         int firstNode = model.getSectionNodes(section).getInt(0);
-        setTagFeatures(firstNode, HOLD, !holds.isEmpty());
+        setTagFeatures(getNodeKey(firstNode), HOLD, !holds.isEmpty());
         IntSet nodes = InseparableNodes.findAround(model, firstNode);
         boolean isHeld = nodes.intStream().anyMatch(node -> holdsBySection.containsKey(model.getNodeSection(node)));
         nodes.forEach(node -> setTagFeatures(
-                node, HELD_LOAD, isHeld && !model.getNodeLoads(node).isEmpty()));
-        if (holdsBySection.size() <= 1) {
-            setStatus(getAnyHoldKey(), holdsBySection.size());
-        }
+                getNodeKey(node), HELD_LOAD, isHeld && !model.getNodeLoads(node).isEmpty()));
+        setTagFeatures(getGridKey(), HOLD, !holdsBySection.isEmpty());
     }
 
     /** Returns whether {@code device} has a do-not-operate tag. */
@@ -210,12 +209,12 @@ public class NetworkState {
         return travelingDevices.intStream().sorted();
     }
 
-    final int getNodeKey(int node) {
+    public final int getNodeKey(int node) {
         return readings.length + node;
     }
 
-    /** Returns the key whose status says whether any hold exists. */
-    final int getAnyHoldKey() {
+    /** Returns the key whose status says whether any hold or portable earth exists. */
+    final int getGridKey() {
         return statuses.length - 1;
     }
 
@@ -230,16 +229,16 @@ public class NetworkState {
 
     private void setPortableEarths(int node, Stream<String> earthIds) {
         storeList(portableEarthsByNode, node, earthIds.distinct().sorted().toList());
-        setTagFeatures(node, EARTH | REPORTED_EARTH, portableEarthsByNode.containsKey(node));
+        setTagFeatures(getNodeKey(node), EARTH | REPORTED_EARTH, portableEarthsByNode.containsKey(node));
         earthedNodes = IntImmutableList.toList(
                 portableEarthsByNode.keySet().intStream().sorted());
-        // The list has no key, so the change log overflows on purpose.
-        changeCount += CHANGE_LOG_CAPACITY;
+        setTagFeatures(getGridKey(), EARTH, !earthedNodes.isEmpty());
     }
 
-    private void setTagFeatures(int node, int features, boolean isPresent) {
-        int key = getNodeKey(node);
-        setStatus(key, isPresent ? statuses[key] | features : statuses[key] & ~features);
+    private void setTagFeatures(int key, int features, boolean isPresent) {
+        if (((statuses[key] & features) != 0) != isPresent) {
+            setStatus(key, statuses[key] ^ features);
+        }
     }
 
     private void updatePoint(int point) {

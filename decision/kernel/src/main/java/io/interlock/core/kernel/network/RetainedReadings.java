@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntBidirectionalIterator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,15 +15,19 @@ public final class RetainedReadings {
     /** In ascending order of {@link RetainedReading#lossVersion}. */
     private final Int2ObjectLinkedOpenHashMap<RetainedReading> entriesByPoint;
 
+    private final IntConsumer listener;
+
     /** {@code point} read {@code reading} until the log entry {@code lossVersion} made it unknown. */
     public record RetainedReading(int point, Reading reading, long lossVersion) {}
 
-    RetainedReadings() {
-        entriesByPoint = new Int2ObjectLinkedOpenHashMap<>();
+    /** {@code listener} gets each point whose value is discarded without a change of its effective reading. */
+    RetainedReadings(Int2ObjectLinkedOpenHashMap<RetainedReading> entriesByPoint, IntConsumer listener) {
+        this.entriesByPoint = entriesByPoint;
+        this.listener = listener;
     }
 
-    RetainedReadings(RetainedReadings original) {
-        entriesByPoint = original.entriesByPoint.clone();
+    RetainedReadings copyWithListener(IntConsumer newListener) {
+        return new RetainedReadings(entriesByPoint.clone(), newListener);
     }
 
     /** Records that the effective reading of {@code point} changed at {@code version}. */
@@ -39,6 +44,7 @@ public final class RetainedReadings {
         RetainedReading entry = entriesByPoint.get(point);
         if (entry != null && (reported.isUnknown() ? indicatesChange(reported) : reported != entry.reading())) {
             entriesByPoint.remove(point);
+            listener.accept(point);
         }
     }
 

@@ -4,6 +4,7 @@ import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.network.Feature.INFEED;
+import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
@@ -19,40 +20,55 @@ import java.util.function.Supplier;
 
 /**
  * A close newly puts under load a disconnector that has a fresh in-travel reading, or that is unknown and reached from a
- * terminal without passing a breaker.
+ * terminal without passing a breaker. For a synchronizing close, the kernel takes live sensors as unknown.
  */
-record DisconnectorInTravelRule() implements Rule {
+public record DisconnectorInTravelRule() implements Rule {
     @Override
     public Formula defineViolation(Movement movement, RuleScope scope) {
         if (!movement.isConnecting()) {
             return Formula.of(false);
         }
         Frame before = movement.getFrameBefore();
-        Frame bay = before.withView(View.WITHOUT_BREAKERS);
-        // A close changes a duty only by bringing a source or load to a side that has no source.
-        Movement.SidedFormula feedsSide = (near, far) -> allOf(
-                before.reaches(far, INFEED), not(before.withMode(Mode.CERTAIN).reaches(near, SOURCE)));
-        Formula loadsUnknown =
-                movement.matchEitherSide((near, far) -> bay.exists(near, UNKNOWN_DISCONNECTOR, Feature.NONE, device -> {
-                    DisconnectorDuty duty = DisconnectorDuty.of(scope, device, before);
-                    return scope.waivedElements().contains(device)
-                            ? Formula.of(false)
-                            : lacksBypassAnd(
-                                    movement,
-                                    duty,
-                                    () -> allOf(
-                                            bay.withPosition(device, true).connects(near, duty.node1()),
-                                            movement.matchEitherSide(
-                                                    (fed, feeding) -> startsCurrent(duty, fed, feeding))));
-                }));
         Formula loadsTraveling = movement.matchEitherSide((fed, feeding) -> Formula.withShortcut(
-                feedsSide.createFormula(fed, feeding), before.exists(fed, TRAVELING_DISCONNECTOR, SOURCE, device -> {
+                feedsSide(before, fed, feeding), before.exists(fed, TRAVELING_DISCONNECTOR, SOURCE, device -> {
                     DisconnectorDuty duty = DisconnectorDuty.of(scope, device, before);
                     return scope.waivedElements().contains(device)
                             ? Formula.of(false)
                             : lacksBypassAnd(movement, duty, () -> startsCurrent(duty, fed, feeding));
                 })));
-        return anyOf(Formula.withShortcut(movement.matchEitherSide(feedsSide), loadsUnknown), loadsTraveling);
+        return anyOf(loadsAdjacentDisconnector(movement, scope), loadsTraveling);
+    }
+
+    /** Returns the violation for the unknown disconnectors that a terminal reaches without passing a breaker. */
+    public static Formula loadsAdjacentDisconnector(Movement close, RuleScope scope) {
+        Frame before = close.getFrameBefore();
+        Frame bay = before.withView(View.WITHOUT_BREAKERS);
+        return Formula.withShortcut(
+                close.matchEitherSide((fed, feeding) -> feedsSide(before, fed, feeding)),
+                close.matchEitherSide((near, far) -> bay.exists(near, UNKNOWN_DISCONNECTOR, Feature.NONE, device -> {
+                    DisconnectorDuty duty = DisconnectorDuty.of(scope, device, before);
+                    return scope.waivedElements().contains(device)
+                            ? Formula.of(false)
+                            : lacksBypassAnd(
+                                    close,
+                                    duty,
+                                    () -> allOf(
+                                            bay.withPosition(device, true).connects(near, duty.node1()),
+                                            close.matchEitherSide(
+                                                    (fed, feeding) -> startsCurrent(duty, fed, feeding))));
+                })));
+    }
+
+    /**
+     * Follows from {@link #startsCurrent}. The certain graph lacks the disconnector. If it has a live sensor at {@code fed},
+     * that side is either energized, or supplied through the disconnector, which is then loaded already by any load there.
+     */
+    private static Formula feedsSide(Frame before, int fed, int feeding) {
+        Frame certain = before.withMode(Mode.CERTAIN);
+        return allOf(
+                before.reaches(feeding, INFEED),
+                not(certain.reaches(fed, SOURCE)),
+                anyOf(not(certain.reaches(fed, LIVE_SENSOR)), not(certain.reaches(fed, LOAD))));
     }
 
     @Override

@@ -23,17 +23,18 @@ import java.util.function.IntFunction;
 /**
  * A hold protects a crew. It is violated if a close joins the held section, which no modeled source reaches, to a
  * separate, energized side; or the section is isolated, and a switch other than a breaker closes at its zone; or the
- * section is isolated, and opening a switch separates it from a closed earth.
+ * section is isolated, and opening a disconnector or earthing switch separates it from a closed earth; or no modeled
+ * source reaches the section, and opening a load-breaking device separates it from a closed earth.
  */
 record HoldRule() implements Rule {
-    /** For a load-breaking device, the loss of an earth counts only if it holds for every value of the unknown readings. */
+    /** An opening must separate them for every value of the unknown readings, and only a certain source excuses it. */
     @Override
     public Formula defineViolation(Movement movement, RuleScope scope) {
         if (movement.isOpening()) {
-            return Mode.requireForAllUnknowns(mode -> removesEarth(movement, scope, mode));
+            return separatesEarth(movement, scope, Mode.UNKNOWN_INACTIVE, Mode.UNKNOWN_ACTIVE);
         }
         if (!movement.isClose()) {
-            return removesEarth(movement, scope, Mode.WORLD);
+            return removesEarth(movement, scope);
         }
         if (movement.isEarthing()) {
             return Formula.of(false);
@@ -55,12 +56,23 @@ record HoldRule() implements Rule {
 
     @Override
     public Formula defineOpeningEndangerment(Movement opening, RuleScope scope) {
-        return removesEarth(opening, scope, Mode.WORLD);
+        return separatesEarth(opening, scope, Mode.WORLD, Mode.WORLD);
     }
 
-    private static Formula removesEarth(Movement movement, RuleScope scope, Mode mode) {
-        Frame after = movement.getFrameAfter().withMode(mode);
-        Frame zone = movement.getFrameBefore().withView(View.ISOLATION).withMode(mode);
+    /** The paths to the hold and the earth exist in mode {@code lower}, and none between them in {@code upper}. */
+    private static Formula separatesEarth(Movement opening, RuleScope scope, Mode lower, Mode upper) {
+        Frame after = opening.getFrameAfter().withMode(lower);
+        return allOf(
+                not(after.reaches(opening.node1(), SOURCE)),
+                not(after.reaches(opening.node2(), SOURCE)),
+                opening.matchEitherSide(
+                        (near, far) -> allOf(reachesHold(after, near, scope), after.reaches(far, EARTH))),
+                not(after.withMode(upper).connects(opening.node1(), opening.node2())));
+    }
+
+    private static Formula removesEarth(Movement movement, RuleScope scope) {
+        Frame after = movement.getFrameAfter();
+        Frame zone = movement.getFrameBefore().withView(View.ISOLATION);
         return movement.isEarthingSwitch()
                 ? reachesIsolatedHold(after, zone, movement.node1(), scope)
                 : movement.matchEitherSide((near, far) -> allOf(

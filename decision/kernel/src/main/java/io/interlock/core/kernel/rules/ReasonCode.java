@@ -84,6 +84,11 @@ public enum ReasonCode {
         return requireNonNull(rule);
     }
 
+    /** Returns true for the rules that forbid reaching a state, whichever close completes it. */
+    public boolean isStateRule() {
+        return this == ENERGIZE_EARTHED || this == EARTH_NOT_ISOLATED || this == DISCONNECTOR_IN_TRAVEL;
+    }
+
     /** Returns true for the rules that protect supply, not people or equipment. */
     public boolean isSupplyRule() {
         return this == LOAD_INTERRUPTION || this == NETWORK_SPLIT;
