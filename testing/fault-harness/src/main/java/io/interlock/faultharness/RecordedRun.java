@@ -43,11 +43,8 @@ record RecordedRun(
     /** {@code localCluster} is null if the harness did not start the cluster. */
     void recordRun(Path clusterFile, Path fieldDirectory, @Nullable ProxiedCluster localCluster) throws IOException {
         ObjectNode cluster = JsonFiles.readObject(clusterFile);
-        Path caCertificate = cluster.hasNonNull("caCertificate")
-                ? clusterFile.resolveSibling(cluster.path("caCertificate").asText())
-                : null;
         try (Recorder recorder = new Recorder(directory, fieldDirectory, System.nanoTime());
-                HttpTransport transport = new HttpTransport(caCertificate);
+                HttpTransport transport = new HttpTransport(cluster, clusterFile);
                 ServiceClient client = new ServiceClient(cluster, transport, recorder)) {
             if (!Timing.waitUntil(FaultContext.READY_TIMEOUT, client::isClusterHealthy)) {
                 throw new IllegalStateException(

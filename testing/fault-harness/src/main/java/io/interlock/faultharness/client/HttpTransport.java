@@ -5,12 +5,14 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.interlock.faultharness.recording.Exchange;
 import io.interlock.faultharness.recording.JsonFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -19,7 +21,6 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
-import org.jspecify.annotations.Nullable;
 
 /** Sends JSON requests with a bearer token over the JDK's HTTP client. */
 public final class HttpTransport implements AutoCloseable {
@@ -31,17 +32,20 @@ public final class HttpTransport implements AutoCloseable {
     /** An HTTP status and body. After an I/O error, they are {@link Exchange#NO_REPLY} and the error. */
     public record Reply(int status, JsonNode body) {}
 
-    /** Trusts the PEM file {@code caCertificate}, if it is not null. */
-    public HttpTransport(@Nullable Path caCertificate) {
+    /** Trusts the certificate that {@code cluster}, the content of {@code clusterFile}, contains or else names. */
+    public HttpTransport(JsonNode cluster, Path clusterFile) throws IOException {
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-        if (caCertificate != null) {
-            builder.sslContext(createSslContext(caCertificate));
+        if (cluster.hasNonNull("caCertificatePem")) {
+            builder.sslContext(createSslContext(cluster.path("caCertificatePem").asText(), clusterFile));
+        } else if (cluster.hasNonNull("caCertificate")) {
+            Path file = clusterFile.resolveSibling(cluster.path("caCertificate").asText());
+            builder.sslContext(createSslContext(Files.readString(file), file));
         }
         client = builder.build();
     }
 
-    private static SSLContext createSslContext(Path caCertificate) {
-        try (InputStream input = Files.newInputStream(caCertificate)) {
+    private static SSLContext createSslContext(String pem, Path origin) {
+        try (InputStream input = new ByteArrayInputStream(pem.getBytes(StandardCharsets.UTF_8))) {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
             store.setCertificateEntry(
@@ -52,7 +56,7 @@ public final class HttpTransport implements AutoCloseable {
             context.init(null, factory.getTrustManagers(), null);
             return context;
         } catch (IOException | GeneralSecurityException e) {
-            throw new IllegalArgumentException("cannot load caCertificate " + caCertificate, e);
+            throw new IllegalArgumentException("cannot load the CA certificate in " + origin, e);
         }
     }
 

@@ -76,6 +76,11 @@ public final class ReportFormatter {
         appendLatency("tag", latencies.tag());
         appendLatency("all", latencies.all());
         appendLatency("warm-up", latencies.warmUp());
+        if (latencies.emptyEntry().count() > 0) {
+            output.format(
+                    "p99 of all, relative to an empty entry: %.2f%n",
+                    latencies.all().p99Ms() / latencies.emptyEntry().p99Ms());
+        }
         output.format("First command: %.1f ms%n", latencies.firstCommandMs());
         output.format("Longest gap without an answer: %.1f ms%n", latencies.longestGapMs());
     }

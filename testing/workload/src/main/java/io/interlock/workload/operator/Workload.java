@@ -15,9 +15,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the operators, the requests for held permits, and a few empty log entries as the latency baseline. */
+/** Runs the operators, the requests for held permits, and empty log entries as the latency baseline. */
 public final class Workload implements AutoCloseable {
-    private static final int EMPTY_ENTRY_RATE = 10;
+    /** Up to this rate there are as many empty entries as commands, so that their percentiles are equally precise. */
+    private static final int MAX_EMPTY_ENTRY_RATE = 100;
 
     /** A client has one I/O thread, which would otherwise saturate before the cluster does. */
     private static final int COMMAND_RATE_PER_CLIENT = 2_500;
@@ -101,7 +102,7 @@ public final class Workload implements AutoCloseable {
         } else {
             restoration.scheduleWork();
         }
-        context.scheduleArrivals(EMPTY_ENTRY_RATE, this::commitEmptyEntry);
+        context.scheduleArrivals(Math.min(settings.commandRate(), MAX_EMPTY_ENTRY_RATE), this::commitEmptyEntry);
         new HeldPermits(context, settings.heldPermitCount(), () -> 0, context.planner()::reserveSequenceAtAnyStation)
                 .scheduleRequests();
     }
