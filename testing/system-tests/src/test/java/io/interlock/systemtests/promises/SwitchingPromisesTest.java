@@ -85,7 +85,11 @@ class SwitchingPromisesTest {
             var first = cluster.openSession("operator1", "r1").requestPermit("T.tie1", CLOSE);
             var second = cluster.openSession("operator2", "r2").requestPermit("T.tie2", CLOSE);
             boolean isFirstPermitted = first.join().outcome() == Outcome.PERMITTED;
-            assertRefused((isFirstPermitted ? second : first).join(), ReasonCode.PERMIT_CONFLICT);
+            var refusal = (isFirstPermitted ? second : first).join();
+            assertRefused(refusal, ReasonCode.UNSYNCHRONIZED_PARALLEL);
+            assertThat(refusal.reasons().getFirst().conflict().permitId())
+                    .isEqualTo(
+                            (isFirstPermitted ? first : second).join().permit().id());
             cluster.openSession("supervisor1")
                     .cancelPermit(
                             (isFirstPermitted ? first : second).join().permit().id())
