@@ -10,6 +10,7 @@ import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.api.WhatIfRequest;
@@ -29,6 +30,7 @@ import io.interlock.core.rules.Verdict;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.log.PermitRecord.Delivery;
+import io.interlock.core.state.supervision.Commissioning;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.telemetry.FieldCommand;
@@ -262,18 +264,33 @@ final class CommandDecider {
     }
 
     private List<Reason> checkDeliverability(Command command) {
-        if (state.getCommissioning(model.getSwitch(command.device()).station()).isShadow()) {
+        Commissioning commissioning =
+                state.getCommissioning(model.getSwitch(command.device()).station());
+        if (commissioning.isShadow()) {
             return List.of(checker.createReason(
                     ReasonCode.SHADOW_MODE,
                     command,
                     "its station is in shadow mode, so this service sends it no command"));
         }
-        return getStream(command).watermark() != null
-                ? List.of()
-                : List.of(checker.createReason(
-                        ReasonCode.UNDELIVERABLE,
-                        command,
-                        "its station has never connected, so no command can be delivered"));
+        StationStream stream = getStream(command);
+        if (stream.watermark() == null) {
+            return List.of(checker.createReason(
+                    ReasonCode.UNDELIVERABLE,
+                    command,
+                    "its station has never connected, so no command can be delivered"));
+        }
+        // An IEC 104 command is bound to one connection. A station link that returns in time still delivers it.
+        if (stream.activeGateway() == null && commissioning.isIec104()) {
+            return List.of(checker.createReason(
+                    ReasonCode.UNDELIVERABLE,
+                    command,
+                    "no gateway has a started connection to its station, so nothing was sent"));
+        }
+        if (stream.getStatus(context.logTimeMs()) != StationLink.Status.FRESH) {
+            notes.add(
+                    "Its station is not reporting, so the command may not arrive. Only the permit state COMPLETED confirms it.");
+        }
+        return List.of();
     }
 
     /**

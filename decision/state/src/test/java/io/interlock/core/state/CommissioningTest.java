@@ -21,8 +21,10 @@ import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.PointValue;
 import io.interlock.core.telemetry.RelayedCommand;
 import io.interlock.core.telemetry.StationSetup;
+import io.interlock.core.telemetry.TelemetryBatch;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -195,6 +197,17 @@ class CommissioningTest {
     private void declareSetup(String gateway, boolean requireVerified, boolean shadow) {
         StationSetup setup = new StationSetup(STATION, requireVerified, shadow, null, new TreeMap<>(rowHashes));
         interlock.getDecider().decideReport(new EntryContent.Setups(gateway, List.of(setup), List.of()));
+        if (interlock.getState().getStationLink(0).activeGateway() == null) {
+            interlock
+                    .getDecider()
+                    .decideTelemetry(new TelemetryBatch(
+                            "g1",
+                            List.of(interlock.createSnapshotReport(STATION)),
+                            List.of(),
+                            List.of(),
+                            false,
+                            Set.of(STATION)));
+        }
     }
 
     private PointVerification verifyPoint(String user, String point) {

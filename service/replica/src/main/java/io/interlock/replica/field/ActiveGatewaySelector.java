@@ -25,6 +25,11 @@ final class ActiveGatewaySelector {
 
     private static final long EVICTION_WINDOW_NS = SECONDS.toNanos(60);
 
+    /** The pause after the first eviction that raises the alarm. It doubles with each further one. */
+    private static final long MIN_BACKOFF_NS = SECONDS.toNanos(10);
+
+    private static final long MAX_BACKOFF_NS = SECONDS.toNanos(40);
+
     private final Environment environment;
     private final Map<String, Member> membersByGateway = new TreeMap<>();
     private List<String> stations = List.of();
@@ -35,6 +40,11 @@ final class ActiveGatewaySelector {
     private @Nullable Timestamp suspectedEviction;
 
     private @Nullable Long lastEvictionNs;
+
+    /** Null unless the outstation has the alarm, and no STARTDT was sent since its last eviction. */
+    private @Nullable Long backoffEndNs;
+
+    private long backoffNs = MIN_BACKOFF_NS;
 
     /** The leader's state and its connections to the gateways. */
     interface Environment {
@@ -48,6 +58,8 @@ final class ActiveGatewaySelector {
         boolean hasForeignMaster(String station);
 
         void reportForeignMaster(String station);
+
+        void withdrawForeignMaster(String station);
 
         void sendActivation(String gateway, String station, boolean isActive);
     }
@@ -95,6 +107,20 @@ final class ActiveGatewaySelector {
 
     /** Sends the activations that are due. Call it after each change, and several times a second. */
     void updateSelection(long nowNs) {
+        updateSelection(false, nowNs);
+    }
+
+    /** Activates a standby despite any backoff, and returns true if a gateway is now starting. */
+    boolean startForOpening(long nowNs) {
+        updateSelection(true, nowNs);
+        return pendingStart != null;
+    }
+
+    boolean hasStation(String station) {
+        return stations.contains(station);
+    }
+
+    private void updateSelection(boolean isUrgent, long nowNs) {
         if (suspectedEviction != null && nowNs - suspectedEviction.timeNs() >= SURVIVAL_PERIOD_NS) {
             countEviction(nowNs);
         }
@@ -104,10 +130,16 @@ final class ActiveGatewaySelector {
         Member active = findActiveMember();
         if (active != null && !hasFailed(active)) {
             deactivateOthers(active);
+            backoffEndNs = null;
+            if (nowNs - active.startNs > EVICTION_WINDOW_NS && hasForeignMaster()) {
+                stations.forEach(environment::withdrawForeignMaster);
+            }
             return;
         }
         Member standby = findStandbyMember();
-        if (standby != null && !isStartWithheld(nowNs)) {
+        if (standby != null
+                && (isUrgent || !isBackingOff(nowNs))
+                && stations.stream().noneMatch(environment::isAwaitingGateway)) {
             pendingStart = new Timestamp(standby.gateway, nowNs);
             environment.sendActivation(standby.gateway, stations.getFirst(), true);
         }
@@ -119,10 +151,25 @@ final class ActiveGatewaySelector {
                 && stations.stream().noneMatch(environment::isStationFresh);
     }
 
-    private boolean isStartWithheld(long nowNs) {
-        boolean mayHaveForeignMaster = (suspectedEviction != null && hasRecentEviction(nowNs))
-                || stations.stream().anyMatch(environment::hasForeignMaster);
-        return (mayHaveForeignMaster && !isProxied) || stations.stream().anyMatch(environment::isAwaitingGateway);
+    /** A flapping link cannot be told from another master, so the backoff ends by itself. */
+    private boolean isBackingOff(long nowNs) {
+        if (isProxied) {
+            return false;
+        }
+        if (!hasForeignMaster()) {
+            backoffEndNs = null;
+            backoffNs = MIN_BACKOFF_NS;
+        } else if (backoffEndNs == null && suspectedEviction == null) {
+            backoffEndNs = nowNs + backoffNs;
+            backoffNs = Math.min(2 * backoffNs, MAX_BACKOFF_NS);
+        }
+        return backoffEndNs == null
+                ? suspectedEviction != null && (hasRecentEviction(nowNs) || hasForeignMaster())
+                : nowNs - backoffEndNs < 0;
+    }
+
+    private boolean hasForeignMaster() {
+        return stations.stream().anyMatch(environment::hasForeignMaster);
     }
 
     private void deactivateOthers(Member active) {
@@ -138,7 +185,7 @@ final class ActiveGatewaySelector {
         boolean isRepeated = hasRecentEviction(nowNs);
         suspectedEviction = null;
         lastEvictionNs = isRepeated ? null : nowNs;
-        if (isRepeated) {
+        if (isRepeated && !hasForeignMaster()) {
             stations.forEach(environment::reportForeignMaster);
         }
     }

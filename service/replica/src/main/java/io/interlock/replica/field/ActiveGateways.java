@@ -3,7 +3,10 @@ package io.interlock.replica.field;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.model.Action;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.AlarmChange;
@@ -24,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private static final long REPORT_TIMEOUT_NS = MILLISECONDS.toNanos(1_500);
 
+    /** Leaves time to answer the opening within 250 ms. */
+    private static final long MAX_OPENING_DELAY_NS = MILLISECONDS.toNanos(150);
+
+    private static final long OPENING_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
     private final EventLoop loop;
     private final Sequencer sequencer;
     private final Map<String, GatewaySession> sessionByGateway;
@@ -39,6 +47,7 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         this.sequencer = sequencer;
         this.sessionByGateway = sessionByGateway;
         startNs = loop.getMonotonicTimeNs();
+        sequencer.setUrgentRequestGate(this::admitOpening);
     }
 
     void applyReport(String gateway, GatewayToReplica.ConnectionReport report) {
@@ -99,9 +108,15 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
                 station,
                 List.of(),
                 List.of(),
-                "The station ended its active connection twice in 60 s, so another master probably competes for it."
+                "The station ended its active connection twice in 60 s: another master competes for it, or the link is unstable."
                         + " Give that master its own redundancy group, or the SCADA proxy. Without a proxy, the station"
-                        + " stays unknown until this alarm is cleared."));
+                        + " is unknown for up to 40 s after each time, unless an opening is requested."));
+    }
+
+    @Override
+    public void withdrawForeignMaster(String station) {
+        sequencer.submitAlarmChange(
+                AlarmChange.createWithdrawal(AlarmCode.FOREIGN_MASTER, station, List.of(), List.of()));
     }
 
     @Override
@@ -109,6 +124,44 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         unsentStations
                 .computeIfAbsent(new Recipient(gateway, isActive), recipient -> new ArrayList<>())
                 .add(station);
+    }
+
+    /** Delays an opening at a station without a started connection while a standby starts. Others are admitted at once. */
+    private void admitOpening(Request request, Runnable admission) {
+        String station = selectorsByStation.isEmpty() ? null : findStation(request);
+        if (station != null && !isStationFresh(station)) {
+            long nowNs = loop.getMonotonicTimeNs();
+            for (ActiveGatewaySelector selector : selectorsByStation.values()) {
+                if (selector.hasStation(station) && selector.startForOpening(nowNs)) {
+                    flushActivations();
+                    admitWhenFresh(station, admission, nowNs + MAX_OPENING_DELAY_NS);
+                    return;
+                }
+            }
+        }
+        admission.run();
+    }
+
+    private void admitWhenFresh(String station, Runnable admission, long deadlineNs) {
+        if (isStationFresh(station) || loop.getMonotonicTimeNs() - deadlineNs >= 0) {
+            admission.run();
+        } else {
+            loop.schedule(OPENING_CHECK_INTERVAL_NS, () -> admitWhenFresh(station, admission, deadlineNs));
+        }
+    }
+
+    /** Returns null unless {@code request} is a command on a device of the model, or the dispatch of an outstanding opening. */
+    private @Nullable String findStation(Request request) {
+        InterlockState state = sequencer.getSpeculativeState();
+        if (request instanceof Request.Command command) {
+            int device = state.getModel().getPoints().findIndex(command.device());
+            return device == IdIndex.ABSENT
+                    ? null
+                    : state.getModel().getStations().getId(state.getModel().getPointStation(device));
+        }
+        Permit permit =
+                request instanceof Request.Dispatch dispatch ? state.findOutstandingPermit(dispatch.permitId()) : null;
+        return permit == null || permit.action() != Action.OPEN ? null : permit.station();
     }
 
     private void flushActivations() {

@@ -6,6 +6,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Rejection;
+import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
 import io.interlock.core.format.FormatLevel;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,7 @@ public final class Sequencer {
     private final ReceiptPrefetcher receipts;
     private final QueueDelayLimit delayLimit = new QueueDelayLimit();
 
+    private BiConsumer<Request, Runnable> urgentRequestGate = (request, admission) -> admission.run();
     private boolean isPassScheduled;
 
     private boolean isClosed;
@@ -93,6 +96,24 @@ public final class Sequencer {
         }
         boolean isUrgent = RequestPriority.isUrgent(
                 submission.request(), speculative.getState().getModel());
+        if (isUrgent) {
+            urgentRequestGate.accept(
+                    submission.request(), () -> queueRequest(submission, true, deadlineLogTimeMs, callback));
+        } else {
+            queueRequest(submission, false, deadlineLogTimeMs, callback);
+        }
+    }
+
+    /** Lets {@code gate} delay an urgent request briefly. It must run the given task once, on the state thread. */
+    public void setUrgentRequestGate(BiConsumer<Request, Runnable> gate) {
+        urgentRequestGate = gate;
+    }
+
+    private void queueRequest(
+            Submission submission, boolean isUrgent, long deadlineLogTimeMs, Consumer<OperationResult> callback) {
+        if (isClosed) {
+            return;
+        }
         long nowMs = speculative.readLogTimeMs();
         if (queue.isEmpty()) {
             delayLimit.startBacklog(nowMs);

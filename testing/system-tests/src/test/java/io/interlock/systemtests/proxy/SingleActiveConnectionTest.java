@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.model.Action;
+import io.interlock.core.rules.Reason;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,14 +68,53 @@ class SingleActiveConnectionTest extends AbstractOutstationTest {
     }
 
     @Test
-    void secondEvictionWithholdsStartUntilTheAlarmIsCleared() {
-        for (int eviction = 0; eviction < 2; eviction++) {
-            assertThat(findAlarm()).isNull();
+    void repeatedEvictionsBackOffForLessThanAMinute() {
+        evictTwice();
+        for (int backoffMs : List.of(10_000, 20_000, 40_000, 40_000)) {
+            runForMs(backoffMs - 3_000);
+            assertThat(getLink().activeGateway()).isNull();
+            runForMs(3_000);
+            assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+            assertThat(findAlarm()).isNotNull();
             outstation.active = null;
-            runForMs(10_000);
+            runForMs(2_000);
         }
+        runForMs(102_000);
+        assertThat(findAlarm()).isNull();
+    }
+
+    @Test
+    void openingEndsTheBackoffAndIsExecuted() {
+        outstation.setPosition(1, "02");
+        evictTwice();
+
+        assertThat(openBreaker().outcome()).isEqualTo(Outcome.DISPATCHED);
+        runForMs(1_000);
+        assertThat(outstation.executeCount).isOne();
+    }
+
+    @Test
+    void openingThatNoConnectionCanCarryIsRefused() {
+        outstation.listener.cancel();
+        outstation.closeConnections();
+        runForMs(100);
+
+        assertThat(openBreaker().reasons()).map(Reason::code).containsExactly(ReasonCode.UNDELIVERABLE);
+    }
+
+    @Test
+    void openingAtASilentStationCarriesAWarning() {
+        List.of(first, second).forEach(gateway -> world.partition(gateway, "rtu"));
+        runForMs(3_000);
+
+        assertThat(openBreaker().notes()).anyMatch(note -> note.contains("may not arrive"));
+    }
+
+    @Test
+    void clearingTheAlarmEndsTheBackoffOfANewLeader() {
+        evictTwice();
         group.getLeader().cutPower();
-        runForMs(70_000);
+        runForMs(5_000);
         assertThat(outstation.starts).containsExactly(first, second);
         assertThat(getLink().activeGateway()).isNull();
 
@@ -98,6 +143,18 @@ class SingleActiveConnectionTest extends AbstractOutstationTest {
         }
         assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
         assertThat(findAlarm()).isNull();
+    }
+
+    private void evictTwice() {
+        for (int eviction = 0; eviction < 2; eviction++) {
+            assertThat(findAlarm()).isNull();
+            outstation.active = null;
+            runForMs(2_000);
+        }
+    }
+
+    private Decision openBreaker() {
+        return (Decision) submitRequest("alice", new Request.Command("open", "SPARE", Action.OPEN, false, null, true));
     }
 
     private Alarm findAlarm() {
