@@ -14,6 +14,7 @@ import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.log.EntryContent;
@@ -34,7 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Verified points and shadow mode, on the network of {@link MovementTest}. */
 class CommissioningTest {
-    private final TestInterlock interlock = new TestInterlock(MovementTest.MODEL);
+    private TestInterlock interlock = new TestInterlock(MovementTest.MODEL);
     private final Map<String, Long> rowHashes =
             new TreeMap<>(Map.of("Q0", 1L, "Q9", 2L, "Q8", 3L, "spare", 4L, "V", 5L));
 
@@ -82,13 +83,11 @@ class CommissioningTest {
         Decision decision = interlock.requestAndDispatch("spare", Action.OPEN);
         interlock.reloadFollower();
         interlock.changePoint("Q9", PointValue.INTERMEDIATE);
-        interlock.reportStatus(STATION, decision.permitId(), CommandStatus.NOT_EXECUTED);
         interlock.changePoint("Q9", PointValue.OPEN);
+        interlock.reportStatus(STATION, decision.permitId(), CommandStatus.NOT_EXECUTED);
 
         assertThat(findWrongDeviceAlarm().points()).containsExactly("spare", "Q9");
-        // A local operation of the commanded switch, long afterwards, proves nothing about its address.
         interlock.advanceTime(61_000);
-        interlock.changePoint("spare", PointValue.OPEN);
         verifyPoint("alice", "spare");
         assertThat(isRefusedAsUnverified("spare")).isTrue();
         verifyPoint("bob", "spare");
@@ -98,29 +97,32 @@ class CommissioningTest {
         assertThat(findWrongDeviceAlarm()).isNull();
     }
 
-    @Test
-    void takesTravelAfterACompletedCommandAsItsQueuedEvent() {
+    @ParameterizedTest
+    @CsvSource({
+        "3, Q0, 0, OPEN, true",
+        "3, Q0, 11000, INTERMEDIATE OPEN, true",
+        "3, Q0, 13000, OPEN, false",
+        "3, Q0, 0, INTERMEDIATE CLOSED INTERMEDIATE, false",
+        "3, Q0, 0, OPEN CLOSED, true",
+        "3, Q0, 0, OPEN CLOSED OPEN CLOSED OPEN, false",
+        "3, Q8, 0, INTERMEDIATE CLOSED, false",
+        "2, Q0, 0, INTERMEDIATE, true"
+    })
+    void suspectsOnlyASingleTimelyArrivalInTheCommandedPosition(
+            int formatLevel, String device, long delayMs, String values, boolean isSuspected) {
+        interlock = new TestInterlock(MovementTest.MODEL, RuleModes.DEFAULTS, formatLevel);
+        interlock.connectStations();
         declareSetup("g1", false, false);
-        interlock.executeInField(interlock.requestAndDispatch("spare", Action.OPEN));
-        relayOpening("Q0");
-        interlock.changePoint("spare", PointValue.INTERMEDIATE, PointValue.OPEN);
-        assertThat(findWrongDeviceAlarm()).isNull();
+        interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.advanceTime(delayMs);
 
-        interlock.changePoint("spare", PointValue.INTERMEDIATE, PointValue.CLOSED);
-        assertThat(findWrongDeviceAlarm().points()).containsExactly("Q0", "spare");
-    }
+        for (String value : values.split(" ", -1)) {
+            interlock.advanceTime(10);
+            interlock.changePoint(device, PointValue.valueOf(value));
+        }
 
-    @Test
-    void acceptsTravelUnderAPermitForTheLastKnownPosition() {
-        declareSetup("g1", false, false);
-        interlock.changePoint("spare", PointValue.OPEN, PointValue.BAD_QUALITY);
-        interlock.advanceTime(16_000);
-        assertThat(interlock.requestAndDispatch("spare", Action.OPEN).reasons()).isEmpty();
-        relayOpening("Q0");
-
-        interlock.changePoint("spare", PointValue.INTERMEDIATE);
-
-        assertThat(findWrongDeviceAlarm()).isNull();
+        assertThat(findWrongDeviceAlarm() != null).isEqualTo(isSuspected);
+        assertThat(isRefusedAsUnverified("spare")).isEqualTo(isSuspected);
     }
 
     @Test
@@ -129,6 +131,7 @@ class CommissioningTest {
         verifyStation();
         Decision decision = interlock.requestAndDispatch("spare", Action.OPEN);
         interlock.changePoint("Q0", PointValue.OPEN);
+        interlock.advanceTime(61_000);
         assertThat(findWrongDeviceAlarm()).isNotNull();
 
         interlock.executeInField(decision);

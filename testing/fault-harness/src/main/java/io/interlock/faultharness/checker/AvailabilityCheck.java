@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
 /** Checks that nothing crashes, that the service resumes after each fault, and that it does not refuse everything. */
 record AvailabilityCheck(RunHistory run, Report report) {
     static final double MAX_RECOVERY_SECONDS = 5;
+    /** A SCADA that reconnects interrogates its station, which takes this long on the slowest line. */
+    private static final double SLOW_INTERROGATION_SECONDS = 8;
+
     private static final int PRINTED_GAP_COUNT = 5;
 
     void checkAvailability() {
@@ -81,10 +85,12 @@ record AvailabilityCheck(RunHistory run, Report report) {
                     freshStatuses.stream()
                             .filter(exchange -> exchange.sendNs() > fault.healedNs())
                             .map(Exchange::receiveNs));
-            durations.add(Math.max(permitSeconds, freshSeconds));
+            double otherFreshSeconds = Math.min(freshSeconds, computeOtherFreshSeconds(fault, silentStationCount));
+            durations.add(Math.max(permitSeconds, otherFreshSeconds));
             report.addCase(
                     Promise.RECOVERY,
-                    durations.getLast() <= MAX_RECOVERY_SECONDS,
+                    durations.getLast() <= MAX_RECOVERY_SECONDS
+                            && freshSeconds <= MAX_RECOVERY_SECONDS + SLOW_INTERROGATION_SECONDS,
                     () -> "after %s, a permit took %.1f s and fresh readings of all stations %.1f s"
                             .formatted(fault.description(), permitSeconds, freshSeconds));
         }
@@ -93,6 +99,30 @@ record AvailabilityCheck(RunHistory run, Report report) {
             report.addNote("Recovery after %d faults: median %.2f s, maximum %.2f s"
                     .formatted(durations.size(), durations.get(durations.size() / 2), durations.getLast()));
         }
+    }
+
+    /** Returns when a replica was ready, and all stations were fresh except those that a slow interrogation keeps stale. */
+    private double computeOtherFreshSeconds(Observation.HealedFault fault, int silentStationCount) {
+        Set<String> slowStations = run.field().getSlowInterrogationStations();
+        if (slowStations.isEmpty()) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return Math.max(
+                computeDelaySeconds(
+                        fault,
+                        run.clients().listExchanges("GET", "/v1/status").stream()
+                                .filter(status -> status.sendNs() > fault.healedNs()
+                                        && status.reportsHealthyReplica(silentStationCount + slowStations.size()))
+                                .map(Exchange::receiveNs)),
+                computeDelaySeconds(
+                        fault,
+                        run.clients().listObservations(Observation.LinkSample.class).stream()
+                                .filter(sample -> sample.sendNs() > fault.healedNs()
+                                        && sample.staleStations().stream()
+                                                        .filter(station -> !slowStations.contains(station))
+                                                        .count()
+                                                <= silentStationCount)
+                                .map(Observation.LinkSample::receiveNs)));
     }
 
     private static double computeDelaySeconds(Observation.HealedFault fault, Stream<Long> timesNs) {

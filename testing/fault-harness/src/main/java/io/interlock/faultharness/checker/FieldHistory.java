@@ -46,6 +46,7 @@ final class FieldHistory {
     private final Map<String, Long> acceptTimesNs = new HashMap<>();
     private final Map<String, Long> endTimesNs = new HashMap<>();
     private final Set<String> hiddenTravelStations;
+    private final Set<String> slowInterrogationStations;
     private final Set<String> startingDevices = new HashSet<>();
     private final List<JsonNode> starts = new ArrayList<>();
     private final List<JsonNode> accidents = new ArrayList<>();
@@ -54,7 +55,8 @@ final class FieldHistory {
     FieldHistory(Path directory, Grid grid, FreshnessProofs proofs, long startNs, long endNs) {
         this.grid = grid;
         this.proofs = proofs;
-        hiddenTravelStations = readHiddenTravelStations(directory.resolve("simulator.json"));
+        hiddenTravelStations = readStations(directory, Set.of("HIDDEN_TRAVEL"));
+        slowInterrogationStations = readStations(directory, Set.of("SLOW_LINK", "UNLISTED_POINTS"));
         grid.listPoints().forEach(point -> samplesByPoint.add(new TreeMap<>()));
         grid.listPoints().forEach(point -> tripTimesByPoint.add(new TreeSet<>()));
         RecordDirectory.listJsonLinesFiles(directory).forEach(file -> JsonFiles.readLines(file, this::addEvent));
@@ -68,7 +70,9 @@ final class FieldHistory {
         accidents.removeIf(isOutsideRun);
     }
 
-    private static Set<String> readHiddenTravelStations(Path simulatorFile) {
+    /** Returns the stations that have all of {@code behaviors}. */
+    private static Set<String> readStations(Path directory, Set<String> behaviors) {
+        Path simulatorFile = directory.resolve("simulator.json");
         if (!Files.exists(simulatorFile)) {
             return Set.of();
         }
@@ -78,7 +82,9 @@ final class FieldHistory {
                 .filter(station -> station.path("iec104")
                         .path("behaviors")
                         .valueStream()
-                        .anyMatch(behavior -> behavior.asText().equals("HIDDEN_TRAVEL")))
+                        .map(JsonNode::asText)
+                        .toList()
+                        .containsAll(behaviors))
                 .map(station -> station.path("id").asText())
                 .collect(Collectors.toSet());
     }
@@ -202,6 +208,18 @@ final class FieldHistory {
     boolean hasTripped(Grid.Point point, long startNs, long endNs) {
         Long timeNs = getTripTimesNs(point).ceiling(startNs);
         return timeNs != null && timeNs <= endNs;
+    }
+
+    /** Returns whether the contact of {@code point} reached the position without a command from {@code startNs} to {@code endNs}. */
+    boolean hasTrippedTo(Grid.Point point, boolean isClosed, long startNs, long endNs) {
+        return getTripTimesNs(point).tailSet(startNs).stream()
+                .anyMatch(timeNs ->
+                        timeNs <= endNs && getSample(point, timeNs).getValue().isOn() == isClosed);
+    }
+
+    /** Returns the stations whose line needs 7 s for a general interrogation, during which they are stale. */
+    Set<String> getSlowInterrogationStations() {
+        return slowInterrogationStations;
     }
 
     private boolean matchesAllSamples(Grid.Point point, long startNs, long endNs, Predicate<Sample> condition) {

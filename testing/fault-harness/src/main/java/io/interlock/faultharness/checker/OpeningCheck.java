@@ -84,7 +84,7 @@ record OpeningCheck(RunHistory run, Report report) {
     }
 
     /** Only the station link carries a permit id, so a command that the field knows by none may have used IEC 104. */
-    private double computeWindowSeconds(Decision dispatch) {
+    double computeWindowSeconds(Decision dispatch) {
         double deliverySeconds = ExecutionCheck.MAX_DELIVERY_NS / 1e9
                 + (run.field().hasAccepted(dispatch.permitId()) ? 0 : IEC_104_DELAY_SECONDS);
         double operatingSeconds = dispatch.device().kind() == Grid.Kind.BREAKER

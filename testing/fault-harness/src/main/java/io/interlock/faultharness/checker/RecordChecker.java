@@ -12,6 +12,7 @@ public final class RecordChecker {
         new LogCheck(run.clients(), report).checkLog();
         new SafetyCheck(run, report).checkDecisions();
         new OpeningCheck(run, report).checkOpenings();
+        new OpeningRefusalCheck(run, report).checkRefusals();
         new OpeningHazardCheck(run, report).checkOpenings();
         new PermitCheck(run, report).checkPermits();
         new OverrideCheck(run, report).checkOverrides();

@@ -25,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Calls the replicas of {@code cluster.json}, and records every attempt with its reply. Thread-safe. */
@@ -152,14 +153,22 @@ public final class ServiceClient implements AutoCloseable {
         HttpTransport.Reply reply =
                 transport.sendRequest("GET", url + "/v1/links", getToken(SUPERVISOR), NullNode.getInstance());
         if (reply.status() == 200) {
-            Set<String> lateStations = reply.body()
-                    .valueStream()
-                    .filter(link -> !link.path("status").asText().equals("FRESH")
-                            || link.path("ageMs").asLong() > Observation.LinkSample.MAX_AGE_MS)
-                    .map(link -> link.path("station").asText())
-                    .collect(Collectors.toSet());
-            recorder.addObservation(new Observation.LinkSample(sendNs, System.nanoTime(), lateStations));
+            Predicate<JsonNode> isStale = link -> !link.path("status").asText().equals("FRESH");
+            recorder.addObservation(new Observation.LinkSample(
+                    sendNs,
+                    System.nanoTime(),
+                    selectStations(
+                            reply.body(),
+                            isStale.or(link -> link.path("ageMs").asLong() > Observation.LinkSample.MAX_AGE_MS)),
+                    selectStations(reply.body(), isStale)));
         }
+    }
+
+    private static Set<String> selectStations(JsonNode links, Predicate<JsonNode> filter) {
+        return links.valueStream()
+                .filter(filter)
+                .map(link -> link.path("station").asText())
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether every replica is ready and sees the expected number of stations fresh. */

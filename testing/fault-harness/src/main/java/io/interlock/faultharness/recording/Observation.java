@@ -46,7 +46,8 @@ public sealed interface Observation
     record Storm(int silentStationCount) implements Observation {}
 
     /** The stations that {@code GET /v1/links} did not report as fresh with an age of at most {@link #MAX_AGE_MS}. */
-    record LinkSample(long sendNs, long receiveNs, Set<String> lateStations) implements Observation {
+    record LinkSample(long sendNs, long receiveNs, Set<String> lateStations, Set<String> staleStations)
+            implements Observation {
         public static final long MAX_AGE_MS = 1_000;
     }
 

@@ -32,6 +32,30 @@ class OpeningCheckTest {
         run.assertViolation(directory, expected);
     }
 
+    /** The close of A.Q0 at second 5 does not move it. A.QC reports {@code position} at {@code time}. */
+    @ParameterizedTest
+    @CsvSource({
+        "ADDRESS_UNVERIFIED, CLOSED, 6, A.QC,",
+        "ADDRESS_UNVERIFIED, CLOSED, 6, A.Q0,",
+        "ADDRESS_UNVERIFIED, INTERMEDIATE, 6, A.Q0, OPENING_EXCEPTION",
+        "ADDRESS_UNVERIFIED, CLOSED, 35, A.Q0, OPENING_EXCEPTION",
+        "ADDRESS_UNVERIFIED, CLOSED, 6, B.Q0, OPENING_EXCEPTION",
+        "ALREADY_IN_POSITION, CLOSED, 39, A.QC,",
+        "ALREADY_IN_POSITION, CLOSED, 6, A.QC, OPENING_EXCEPTION",
+        "UNDELIVERABLE, CLOSED, 6, B.Q0,",
+        "UNDELIVERABLE, CLOSED, 6, A.QC, OPENING_EXCEPTION",
+        "SHADOW_MODE, CLOSED, 6, A.QC, OPENING_EXCEPTION"
+    })
+    void findsRefusalWithoutACauseInTheRecord(
+            String code, String position, double time, String device, Promise expected) throws IOException {
+        run.decideClose(5, "DISPATCHED", "A.Q0", "p1");
+        run.reportPosition(time, "A.QC", position);
+        run.sampleLinksAround(40, "B");
+        run.refuseOpen(40, device, code, "");
+
+        run.assertViolation(directory, expected);
+    }
+
     /** The dispatch is at second 5. The first leader ends at second 10. */
     @ParameterizedTest
     @CsvSource({

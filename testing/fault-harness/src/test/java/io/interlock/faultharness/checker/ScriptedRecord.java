@@ -112,7 +112,7 @@ final class ScriptedRecord {
     /** Adds samples just before and after {@code time} in which every station but {@code lateStation} is fresh. */
     void sampleLinksAround(double time, String lateStation) {
         for (long timeNs : List.of(toNanos(time - 0.2), toNanos(time + 0.2))) {
-            addObservation(new Observation.LinkSample(timeNs, timeNs, Set.of(lateStation)));
+            addObservation(new Observation.LinkSample(timeNs, timeNs, Set.of(lateStation), Set.of(lateStation)));
         }
     }
 

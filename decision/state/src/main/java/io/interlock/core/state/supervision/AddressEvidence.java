@@ -28,8 +28,12 @@ public record AddressEvidence(
     /** The evidence for the row with {@code rowHash}. */
     public record Attestation(long rowHash, boolean verified, List<String> signedBy) {}
 
-    /** Blocks {@code point}, unless the commanded {@code device} still completes {@code action} by {@code deadlineMs}. */
-    public record Suspicion(String point, String device, Action action, long deadlineMs) {}
+    /** Blocks {@code point} until the commanded {@code device} completes {@code action}; at format level 2, by {@code deadlineMs}. */
+    public record Suspicion(String point, String device, Action action, long deadlineMs) {
+        boolean hasSameCause(Suspicion other) {
+            return point.equals(other.point) && device.equals(other.device) && action == other.action;
+        }
+    }
 
     boolean isSuspected(String point) {
         return !suspicions.isEmpty()

@@ -9,12 +9,15 @@ import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.supervision.AddressEvidence.Suspicion;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.Transaction;
+import io.interlock.core.telemetry.OperatingTimes;
 import io.interlock.core.telemetry.RelayedCommand;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,12 +31,20 @@ final class AddressMonitor {
 
     private static final long SYNCHRONIZED_MOVEMENT_TIMEOUT_MS = 660_000;
 
+    /** Below this format level any travel counts as a wrong movement, and a suspicion is withdrawn only until its deadline. */
+    private static final int ARRIVAL_FORMAT_LEVEL = 3;
+
     private final Supervision supervision;
     private final NetworkTables tables;
     private final GridModel model;
     private final Transaction transaction;
     private final IntSet unexplainedDevices = new IntLinkedOpenHashSet();
+    private final List<Arrival> unexplainedArrivals = new ArrayList<>();
     private final Set<String> settledDevices = new LinkedHashSet<>();
+
+    /** A switch without a command has reached an end position, which it had left with {@code previous}. */
+    private record Arrival(
+            int device, Action action, @Nullable Movement previous) {}
 
     AddressMonitor(Supervision supervision, NetworkTables tables, Transaction transaction) {
         this.supervision = supervision;
@@ -90,8 +101,7 @@ final class AddressMonitor {
         List<AwaitedCommand> commands = getCommands(definition.station());
         if (!commands.isEmpty()) {
             preventVerification(definition.station(), definition.id());
-            if (isTravelWithoutPermit
-                    && commands.stream().noneMatch(command -> command.device().equals(definition.id()))) {
+            if (isTravelWithoutPermit && !countsOnlyArrivals() && isUncommanded(definition)) {
                 unexplainedDevices.add(device);
             }
         }
@@ -101,12 +111,18 @@ final class AddressMonitor {
     Movement.Cause trackArrival(int device, Action action, boolean hasPermit) {
         ModelDefinition.Switch definition = model.getSwitch(device);
         trackDeparture(device, !hasPermit);
+        if (!hasPermit
+                && countsOnlyArrivals()
+                && !getCommands(definition.station()).isEmpty()
+                && isUncommanded(definition)) {
+            unexplainedArrivals.add(new Arrival(device, action, supervision.findLastMovement(device)));
+        }
         AddressEvidence evidence = supervision.evidence.findValue(definition.station());
         if (evidence != null && !evidence.suspicions().isEmpty()) {
             supervision.replaceEvidence(
                     evidence.withoutSuspicions(suspicion -> suspicion.device().equals(definition.id())
                             && suspicion.action() == action
-                            && transaction.getLogTimeMs() <= suspicion.deadlineMs()),
+                            && (countsOnlyArrivals() || transaction.getLogTimeMs() <= suspicion.deadlineMs())),
                     tables,
                     transaction);
         }
@@ -128,6 +144,7 @@ final class AddressMonitor {
                     .filter(this::isUnmoved)
                     .forEach(command -> suspectPoints(command, device));
         }
+        unexplainedArrivals.forEach(this::checkArrival);
         for (String device : settledDevices) {
             String station =
                     model.getSwitch(model.getPoints().requireIndex(device)).station();
@@ -142,6 +159,56 @@ final class AddressMonitor {
             }
             replaceCommand(station, device, null);
         }
+    }
+
+    private void checkArrival(Arrival arrival) {
+        for (AwaitedCommand command :
+                getCommands(model.getSwitch(arrival.device()).station())) {
+            long startMs = command.deadlineMs() - getMovementTimeoutMs(command.synchronize());
+            if (command.action() != arrival.action()) {
+                continue;
+            }
+            // A command causes one movement. A contact that returns to the same position again is chattering.
+            if (arrival.previous() != null
+                    && arrival.previous().cause() == Movement.Cause.UNCOMMANDED
+                    && arrival.previous().logTimeMs() > startMs) {
+                withdrawSuspicion(command, model.getPoints().getId(arrival.device()));
+            } else if (transaction.getLogTimeMs() - startMs <= computeOperatingWindowMs(command)
+                    && isUnmoved(command)) {
+                suspectPoints(command, arrival.device());
+            }
+        }
+    }
+
+    /** Releases {@code point}, and the commanded switch too unless another point is suspected because of {@code command}. */
+    private void withdrawSuspicion(AwaitedCommand command, String point) {
+        AddressEvidence evidence = supervision.getEvidence(command.station());
+        if (evidence.suspicions().contains(createSuspicion(point, command))) {
+            evidence = evidence.withoutSuspicions(createSuspicion(point, command)::equals);
+            Suspicion own = createSuspicion(command.device(), command);
+            if (evidence.suspicions().stream()
+                    .noneMatch(other -> other.device().equals(own.device())
+                            && !other.point().equals(own.point()))) {
+                evidence = evidence.withoutSuspicions(own::equals);
+            }
+            supervision.replaceEvidence(evidence, tables, transaction);
+        }
+    }
+
+    private long computeOperatingWindowMs(AwaitedCommand command) {
+        int device = model.getPoints().requireIndex(command.device());
+        return PermitRecord.Delivery.WINDOW_MS
+                + tables.stations().getStream(model.getPointStation(device)).maxCommandDelayMs()
+                + OperatingTimes.computeOperatingTimeMs(model.getSwitchKind(device), command.synchronize());
+    }
+
+    private boolean countsOnlyArrivals() {
+        return transaction.getFormatLevel() >= ARRIVAL_FORMAT_LEVEL;
+    }
+
+    private boolean isUncommanded(ModelDefinition.Switch device) {
+        return getCommands(device.station()).stream()
+                .noneMatch(command -> command.device().equals(device.id()));
     }
 
     private boolean isUnmoved(AwaitedCommand command) {
@@ -165,8 +232,12 @@ final class AddressMonitor {
         AddressEvidence evidence = supervision.getEvidence(command.station());
         for (String point : points) {
             Suspicion suspicion = createSuspicion(point, command);
-            // One suspicion that can no longer be withdrawn is enough, which bounds the list.
-            if (evidence.suspicions().stream()
+            // Both branches bound the list: one suspicion for each cause, or one that can no longer be withdrawn.
+            if (countsOnlyArrivals()) {
+                if (evidence.suspicions().stream().noneMatch(suspicion::hasSameCause)) {
+                    evidence = evidence.withSuspicion(suspicion);
+                }
+            } else if (evidence.suspicions().stream()
                     .noneMatch(other -> other.equals(suspicion)
                             || (other.point().equals(point) && other.deadlineMs() < transaction.getLogTimeMs()))) {
                 evidence = evidence.withSuspicion(suspicion);
@@ -187,7 +258,11 @@ final class AddressMonitor {
     }
 
     private long computeDeadlineMs(boolean synchronize) {
-        return transaction.getLogTimeMs() + (synchronize ? SYNCHRONIZED_MOVEMENT_TIMEOUT_MS : MOVEMENT_TIMEOUT_MS);
+        return transaction.getLogTimeMs() + getMovementTimeoutMs(synchronize);
+    }
+
+    private static long getMovementTimeoutMs(boolean synchronize) {
+        return synchronize ? SYNCHRONIZED_MOVEMENT_TIMEOUT_MS : MOVEMENT_TIMEOUT_MS;
     }
 
     private List<AwaitedCommand> getCommands(String station) {

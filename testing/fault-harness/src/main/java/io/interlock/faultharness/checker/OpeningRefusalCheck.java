@@ -1,0 +1,115 @@
+package io.interlock.faultharness.checker;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.interlock.faultharness.grid.Grid;
+import io.interlock.faultharness.grid.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Judges every refusal of the opening of a load-breaking device: each reason must be allowed, and have its cause in the record. */
+final class OpeningRefusalCheck {
+    /** Other checks judge these against the permits and tags, or they are rules that need known readings. */
+    private static final Set<String> ALLOWED_CODES = Set.of(
+            "LOAD_INTERRUPTION",
+            "NETWORK_SPLIT",
+            "BYPASS_REMOVAL",
+            "TAGGED",
+            "PERMIT_CONFLICT",
+            "DEVICE_RESERVED",
+            "PERMIT_EXPIRED",
+            "PERMIT_USED",
+            "PERMIT_CANCELLED",
+            "PERMIT_PREEMPTED",
+            "SECTION_CHANGED");
+
+    /** How long a reporting station can take to show a position: its cache, and the age of a reading. */
+    private static final long MAX_REPORT_DELAY_NS = SECONDS.toNanos(5) + FieldHistory.MAX_READING_AGE_NS;
+
+    private final RunHistory run;
+    private final Report report;
+    private final OpeningCheck openings;
+    private final Map<String, List<Grid.Point>> switchesByStation;
+    private final Map<String, List<TimedDecision>> dispatchesByStation = new HashMap<>();
+
+    OpeningRefusalCheck(RunHistory run, Report report) {
+        this.run = run;
+        this.report = report;
+        openings = new OpeningCheck(run, report);
+        switchesByStation = run.grid().listPoints().stream()
+                .filter(point -> point.kind() != Grid.Kind.SENSOR)
+                .collect(Collectors.groupingBy(Grid.Point::station));
+    }
+
+    void checkRefusals() {
+        for (TimedDecision timed : run.clients().getTimedDecisions()) {
+            Decision decision = timed.decision();
+            if (decision.isDispatched()) {
+                dispatchesByStation
+                        .computeIfAbsent(decision.device().station(), station -> new ArrayList<>())
+                        .add(timed);
+            } else if (decision.isLoadBreakingOpening() && !decision.isAccepted()) {
+                List<String> codes = decision.reasonCodes().stream()
+                        .filter(code -> !isJustified(code, timed))
+                        .toList();
+                report.addCase(
+                        Promise.OPENING_EXCEPTION,
+                        codes.isEmpty() && !decision.reasonCodes().isEmpty(),
+                        () -> decision + " was refused without a cause in the record: " + codes);
+            }
+        }
+    }
+
+    private boolean isJustified(String code, TimedDecision refusal) {
+        Grid.Point device = refusal.decision().device();
+        return switch (code) {
+            case "ALREADY_IN_POSITION" ->
+                !hasConstantReport(device, true, refusal.earliestNs() - FieldHistory.MAX_READING_AGE_NS, refusal);
+            case "UNDELIVERABLE" -> !isFresh(refusal);
+            case "ADDRESS_UNVERIFIED" ->
+                dispatchesByStation.getOrDefault(device.station(), List.of()).stream()
+                        .anyMatch(dispatch -> explainsSuspicion(dispatch, refusal));
+            default -> ALLOWED_CODES.contains(code);
+        };
+    }
+
+    /** No station of a run requires verification, so only a wrong movement after {@code dispatch} can block an address. */
+    private boolean explainsSuspicion(TimedDecision dispatch, TimedDecision refusal) {
+        Decision command = dispatch.decision();
+        Grid.Point refused = refusal.decision().device();
+        // The service times a movement when it learns of it, which at a station that was not fresh can be any time
+        // later.
+        long startNs = isFresh(dispatch) ? dispatch.earliestNs() - MAX_REPORT_DELAY_NS : run.startNs();
+        long endNs = Math.min(
+                refusal.latestNs(), dispatch.latestNs() + (long) (openings.computeWindowSeconds(command) * 1e9));
+        boolean hasWrongMovement = requireNonNull(switchesByStation.get(refused.station())).stream()
+                .filter(other -> !other.equals(command.device())
+                        && (other.equals(refused) || command.device().equals(refused)))
+                .anyMatch(other -> run.field().hasTrippedTo(other, command.isClose(), startNs, endNs));
+        return hasWrongMovement
+                && !(isFresh(refusal)
+                        && hasConstantReport(
+                                command.device(),
+                                command.isClose(),
+                                refusal.earliestNs() - MAX_REPORT_DELAY_NS,
+                                refusal));
+    }
+
+    private boolean isFresh(TimedDecision timed) {
+        return run.service()
+                .findFreshStations(timed)
+                .test(timed.decision().device().station());
+    }
+
+    private boolean hasConstantReport(Grid.Point device, boolean isClosed, long startNs, TimedDecision refusal) {
+        return run.field()
+                .findConstantReport(device, startNs, refusal.latestNs())
+                .equals(Optional.of(Value.fromBoolean(isClosed)));
+    }
+}
