@@ -129,21 +129,27 @@ export async function downloadFile(path, fileName) {
   URL.revokeObjectURL(link.href);
 }
 
-/** Returns the requestId of the last request if it had the same `content` and an unknown outcome, or else a new one. */
+/** Returns the `requestId` of the last request if it had the same `content` and an unknown outcome, or else a new one. */
 function acquireRequestId(content) {
   const last = JSON.parse(sessionStorage.getItem(UNRESOLVED_REQUEST_KEY));
   const isRetry = last?.content === content && Date.now() - last.timeMs < UNRESOLVED_REQUEST_LIFETIME_MS;
   const requestId = isRetry ? last.requestId : crypto.randomUUID();
   sessionStorage.setItem(UNRESOLVED_REQUEST_KEY, JSON.stringify({ content, requestId, timeMs: Date.now() }));
-  return requestId;
+  return { requestId, isRetry };
 }
 
 /**
  * Sends a logged request, which takes effect at most once. If its outcome stays unknown and the user's next request is
- * the same, even after a reload, that is a retry with the same requestId.
+ * the same, even after a reload, that is a retry with the same requestId. If that retry replays an earlier reply
+ * which `isObsolete`, the request is sent again as a new one.
  */
-export async function submitRequest(method, path, body = {}) {
-  const requestId = acquireRequestId(JSON.stringify([method, path, body]));
+export async function submitRequest(method, path, body = {}, isObsolete = () => false) {
+  const { requestId, isRetry } = acquireRequestId(JSON.stringify([method, path, body]));
+  const reply = await sendLoggedRequest(method, path, body, requestId);
+  return isRetry && reply.replayed && (await isObsolete(reply)) ? submitRequest(method, path, body) : reply;
+}
+
+async function sendLoggedRequest(method, path, body, requestId) {
   let isResolved = true;
   try {
     return await callApi(method, path, JSON.stringify({ requestId, ...body }));

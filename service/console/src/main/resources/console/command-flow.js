@@ -14,11 +14,23 @@ export function isOpenOverride(override) {
   return ["REQUESTED", "APPROVED"].includes(override?.state);
 }
 
+/** Returns whether the user holds `permit`, an opening of a load-breaking device that is in doubt and may be sent again. */
+export async function isRepeatableOpening(permit) {
+  return (
+    permit.state === "IN_DOUBT" &&
+    permit.action === "OPEN" &&
+    permit.holder === getUser().name &&
+    (await getResource(encodePath`/v1/points/${permit.device}`)).loadBreaking
+  );
+}
+
 export class CommandFlow {
   preview = null;
   previewError = null;
   decision = null;
   permit = null;
+  /** Whether `permit` is an opening in doubt that may be sent again. */
+  isRepeatable = false;
   override = null;
   remedy = null;
   #isRefreshing = false;
@@ -39,7 +51,12 @@ export class CommandFlow {
   async requestPermit(dispatch = false) {
     const overrideId = this.override?.state === "APPROVED" ? this.override.id : null;
     const request = { ...this.#getOperation(), orderId: this.command.orderId, overrideId, dispatch };
-    await this.#submitForDecision("/v1/commands", request);
+    // The user acts on the present state, which the result of an earlier click with a lost reply does not describe.
+    const isObsolete = async ({ permitId }) =>
+      !permitId ||
+      (dispatch && request.action === "OPEN") ||
+      !isOutstanding(await getResource(encodePath`/v1/permits/${permitId}`));
+    await this.#submitForDecision("/v1/commands", request, isObsolete);
   }
 
   async dispatchPermit() {
@@ -92,9 +109,9 @@ export class CommandFlow {
     return Object.entries(this.#getOperation()).every(([field, value]) => resource[field] === value);
   }
 
-  async #submitForDecision(path, request) {
-    const decision = await submitRequest("POST", path, request);
-    this.applyReply({ decision, permit: decision.permit, remedy: null });
+  async #submitForDecision(path, request, isObsolete) {
+    const decision = await submitRequest("POST", path, request, isObsolete);
+    this.applyReply({ decision, permit: decision.permit, isRepeatable: false, remedy: null });
     if (decision.outcome === "REFUSED") {
       // After a failure, the view offers to load it again.
       this.loadRemedy().catch(() => {});
@@ -121,12 +138,17 @@ export class CommandFlow {
 
   async #findOwnPermit() {
     const permits = await getResource(encodePath`/v1/permits?device=${this.command.device}`);
-    const permit = permits.find((other) => other.holder === getUser().name && this.#matchesCommand(other));
+    const permit = permits.findLast((other) => other.holder === getUser().name && this.#matchesCommand(other));
+    if (permit?.state === "IN_DOUBT" && this.decision) {
+      // The refusal of its repetition stays in view, because it may need an override.
+      return {};
+    }
     return permit && { permit, decision: await getResource(encodePath`/v1/decisions/${permit.decisionId}`) };
   }
 
   async #loadPermit() {
-    return { permit: await getResource(encodePath`/v1/permits/${this.permit.id}`) };
+    const permit = await getResource(encodePath`/v1/permits/${this.permit.id}`);
+    return { permit, isRepeatable: await isRepeatableOpening(permit) };
   }
 
   async #loadOverride() {

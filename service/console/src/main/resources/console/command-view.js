@@ -80,6 +80,11 @@ function createPermitStage(flow, obstacle) {
         createButton("Cancel permit", () => flow.cancelPermit()),
         createButton("Dispatch", () => flow.dispatchPermit(), "danger"),
       ),
+    flow.isRepeatable &&
+      createActions(
+        obstacle,
+        createButton("Open again", () => flow.requestPermit(true), "danger"),
+      ),
     isOutstanding(permit) && createBasis(decision),
   ];
 }

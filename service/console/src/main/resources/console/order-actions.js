@@ -2,12 +2,14 @@
 
 import { downloadFile, getResource, getUser, submitRequest } from "./api.js";
 import { createActions, findOperatorObstacle, hasAuthority } from "./authority.js";
-import { createConfirmedButton, openDialog } from "./dialog.js";
+import { createConfirmedButton, JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
 import { createButton, createElement } from "./dom.js";
 import { isActiveOrder } from "./order-run.js";
 import { formatCount } from "./page-parts.js";
 import { openReversalPlan } from "./plan-links.js";
 import { createAuthorityWarning, formatStepNumbers, listUnauthorizedRows } from "./step-report.js";
+
+const REASON_FIELD = { name: "reason", label: "Reason", required: true, maxlength: 500 };
 
 async function submitOrderRequest(run, method, suffix, body) {
   try {
@@ -79,19 +81,31 @@ async function openHandoverDialog(run) {
   });
 }
 
-/** Returns the action that advances an order which has been checked and has not started. */
-export function createStageAction(run) {
-  return run.order.state === "READY"
-    ? createActions(findOperatorObstacle() ?? findStartObstacle(run), createStartButton(run))
-    : createActions(
-        findOperatorObstacle() ?? findApprovalObstacle(run),
-        createButton("Approve", () => submitOrderRequest(run, "POST", "/approve"), "primary"),
-      );
+export function createStartAction(run) {
+  return createActions(findOperatorObstacle() ?? findStartObstacle(run), createStartButton(run));
+}
+
+export function createApprovalActions(run) {
+  const rejectOrder = ({ reason }) => submitOrderRequest(run, "DELETE", "", { reason });
+  return createActions(
+    findOperatorObstacle() ?? findApprovalObstacle(run),
+    createButton("Approve", () => submitOrderRequest(run, "POST", "/approve"), "primary"),
+    createConfirmedButton("Reject", run.order.title, rejectOrder, [REASON_FIELD]),
+  );
+}
+
+export function createResumeAction(run) {
+  const resumeOrder = ({ justification }) => submitOrderRequest(run, "POST", "/resume", { justification });
+  return createActions(
+    findControlObstacle(run),
+    createConfirmedButton("Resume", run.order.title, resumeOrder, [JUSTIFICATION_FIELD]),
+  );
 }
 
 export function createOrderTools(run, printOrder) {
   const { order } = run;
-  const isReversible = (isActiveOrder(order) && !order.operator) || order.steps.some((step) => step.completion?.moved);
+  const isReversible =
+    (isActiveOrder(order) && !order.operator) || order.steps.some((step) => step.completion?.moved ?? step.permitId);
   const cancellationNote = createElement(
     "p",
     {},

@@ -13,21 +13,39 @@ import {
   updateChildren,
 } from "./dom.js";
 import { createLiveTable } from "./live-table.js";
-import { createOrderTools, createStageAction } from "./order-actions.js";
-import { isActiveOrder, OrderRun } from "./order-run.js";
+import { createApprovalActions, createOrderTools, createResumeAction, createStartAction } from "./order-actions.js";
+import { isActiveOrder, isStoppedOrder, OrderRun } from "./order-run.js";
 import { createNote, createPageLink, createProgress } from "./page-parts.js";
+import { createPlanNotes } from "./schedule-view.js";
 import { createAuthorityWarning, createConclusion, createVerdict, formatAction, STEP_COLUMNS } from "./step-report.js";
 
-function describeCompletion({ wallTimeMs, moved, user }) {
-  return `${formatTime(wallTimeMs)}, ${moved ? (user ?? "moved without a command") : "already in position"}`;
+function describeCompletion({ wallTimeMs, moved, user, outOfTurn }) {
+  const cause = moved ? (user ?? "moved without a command") : "already in position";
+  return `${formatTime(wallTimeMs)}, ${cause}${outOfTurn ? ", out of turn" : ""}`;
+}
+
+function createInterruption({ interruption }) {
+  if (!interruption) {
+    return null;
+  }
+  const { wallTimeMs, message, resolvedBy } = interruption;
+  return createElement(
+    "p",
+    { class: "interruption" },
+    !resolvedBy && [createBadge("INTERRUPTED"), " "],
+    `${formatTime(wallTimeMs)}: ${message}`,
+    resolvedBy && ` Resolved by ${resolvedBy}.`,
+  );
 }
 
 /** Returns the table for paper, which has all steps and leaves space to sign each remaining one. */
 function createPrintedTable(rows) {
   const columns = {
     ...STEP_COLUMNS,
-    "Done at, by": (row) =>
+    "Done at, by": (row) => [
       row.completion ? describeCompletion(row.completion) : row.result?.outcome === "REFUSED" && createVerdict(row),
+      createInterruption(row),
+    ],
   };
   const createRow = (tag, cells) =>
     createElement(
@@ -56,6 +74,7 @@ function createHeading(order) {
   const facts = [
     `Order ${order.id}`,
     `written by ${order.author}, ${formatTime(order.createdAtWallTimeMs)}`,
+    order.reverses && `reverses the approved order ${order.reverses}`,
     order.approver && `approved by ${order.approver}`,
     order.operator && `run by ${order.operator}`,
     order.cancelledBy && `cancelled by ${order.cancelledBy}`,
@@ -65,11 +84,13 @@ function createHeading(order) {
       "div",
       { class: "heading" },
       createElement("h1", {}, order.title),
-      createBadge(order.state),
+      createBadge(isStoppedOrder(order) ? "STOPPED" : order.state),
       createProgress(order.completedStepCount, order.stepCount),
     ),
     createElement("p", { class: "muted" }, facts.filter(Boolean).join(" · ")),
-    order.waitsFor.length > 0 &&
+    order.stopReason && createElement("p", { class: "reason stop-reason" }, order.stopReason),
+    isActiveOrder(order) &&
+      order.waitsFor.length > 0 &&
       createNote(
         "It waits for these orders, whose effects the check does not include yet:",
         createLongList(order.waitsFor.map((id) => createPageLink(id, "orders", { id }))),
@@ -92,7 +113,7 @@ function createRunControls(run) {
   );
   return [
     createActions(
-      run.getReport() || run.error ? run.findAutomaticObstacle() : "A step is under way.",
+      run.isStepUnderWay() && !run.error ? "A step is under way." : run.findAutomaticObstacle(),
       createConfirmedButton("Run all steps", run.order.title, () => run.runAllSteps(), [explanation]),
     ),
     run.stopReason && createNote(`The run has stopped. ${run.stopReason}`),
@@ -104,15 +125,34 @@ function createPanel(run) {
   if (!isActiveOrder(order)) {
     return createElement("p", {}, order.state === "COMPLETED" ? "All steps are completed." : "The order is cancelled.");
   }
-  if (order.state !== "IN_PROGRESS") {
+  if (order.state === "AWAITING_APPROVAL" || check?.approvalDefect) {
     return [
-      createElement("h2", {}, order.state === "READY" ? "Not started" : "Awaiting approval"),
-      check && createStageAction(run),
+      createElement("h2", {}, "Awaiting approval"),
+      check?.approvalDefect && createNote(check.approvalDefect),
+      check && createApprovalActions(run),
+    ];
+  }
+  if (order.state === "READY") {
+    return [
+      createElement("h2", {}, "Not started"),
+      check && createStartAction(run),
       createElement(
         "p",
         { class: "muted" },
         "Whoever starts the order becomes its operator. The start moves no switch.",
       ),
+    ];
+  }
+  if (isStoppedOrder(order)) {
+    return [
+      createElement("h2", {}, "Stopped"),
+      createElement(
+        "p",
+        {},
+        "The order continues once the switch is released, or returned by a command outside the order. ",
+        "Resume it to continue without that: no completed step is repeated.",
+      ),
+      createResumeAction(run),
     ];
   }
   if (!flow) {
@@ -134,24 +174,34 @@ export function createOrderPage(orderId) {
   const runControls = createElement("div", { class: "step-panel" });
   const panel = createElement("div", { class: "step-panel" });
   const printedSteps = createElement("div", { class: "print-only" });
-  const createStatus = (row) =>
+  const createStatus = (row) => [
     row.completion
       ? [createBadge("COMPLETED"), createElement("p", { class: "muted" }, describeCompletion(row.completion))]
-      : createVerdict(row);
+      : createVerdict(row),
+    createInterruption(row),
+  ];
   const table = createLiveTable("Steps", { ...STEP_COLUMNS, Status: createStatus }, () => run.listRows(), {
     isCurrentRow: (row) => row.number === run.stepNumber,
   });
   table.element.classList.add("screen-only");
 
   function renderOrder() {
-    const report = run.getReport();
+    const { check } = run;
     updateChildren(
       verdict,
       run.error && createElement("p", { class: "reason", role: "alert" }, run.error),
-      report
-        ? createConclusion(report)
-        : run.check && createElement("p", { class: "study" }, `Step ${run.stepNumber} is under way.`),
-      run.check && createAuthorityWarning(run.check.unauthorizedSteps),
+      check && [
+        createConclusion(check.report),
+        check.permit &&
+          createElement(
+            "p",
+            { class: "under-way" },
+            `Step ${check.permit.orderStep.number} is under way: `,
+            createBadge(check.permit.state),
+          ),
+        createAuthorityWarning(check.unauthorizedSteps),
+        createPlanNotes("Side effects", check.sideEffects ?? []),
+      ],
     );
     if (!run.order) {
       return;

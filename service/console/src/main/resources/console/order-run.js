@@ -13,6 +13,10 @@ export function isActiveOrder(order) {
   return !["COMPLETED", "CANCELLED"].includes(order.state);
 }
 
+export function isStoppedOrder(order) {
+  return order.state === "IN_PROGRESS" && Boolean(order.stopReason);
+}
+
 export class OrderRun {
   order = null;
   /** Null if the order has ended, or if `error` says why it cannot be checked. */
@@ -43,7 +47,7 @@ export class OrderRun {
 
   /** Returns each step with its number, its station if known, and its `result` in the check. */
   listRows() {
-    const results = new Map(this.getReport()?.steps.map((result) => [result.number, result]));
+    const results = new Map(this.check?.report.steps.map((result) => [result.number, result]));
     return this.order.steps.map((step, index) => ({
       ...step,
       number: index + 1,
@@ -52,16 +56,24 @@ export class OrderRun {
     }));
   }
 
-  /** Returns null while the next step has its permit, which the check would report as a conflict. */
-  getReport() {
+  /** Returns whether the next step has its permit, or has completed since the last check. */
+  isStepUnderWay() {
     const permit = this.flow?.permit;
-    return isOutstanding(permit) || permit?.state === "COMPLETED" ? null : this.check?.report;
+    return isOutstanding(permit) || permit?.state === "COMPLETED";
+  }
+
+  /** Returns why the service accepts no step of the order, or null. */
+  findServiceObstacle() {
+    return isStoppedOrder(this.order) ? "The order has stopped." : (this.check?.approvalDefect ?? null);
   }
 
   /** Returns why the next step cannot be dispatched without the operator's attention, or null. */
   findAutomaticObstacle() {
     if (!this.check) {
       return this.error ?? "The order has ended.";
+    }
+    if (this.findServiceObstacle()) {
+      return this.findServiceObstacle();
     }
     const { report, unauthorizedSteps } = this.check;
     if (!report.executable) {
@@ -132,13 +144,10 @@ export class OrderRun {
   /** A check that began before the step's permit completed may predate the step, and therefore does not end it. */
   #selectStep(wasStepCompleted) {
     const isOperator = this.order?.state === "IN_PROGRESS" && this.order.operator === getUser().name;
-    if (isOperator && !this.getReport() && !wasStepCompleted) {
+    if (isOperator && this.isStepUnderWay() && !wasStepCompleted) {
       return;
     }
     const next = this.check?.report.steps[0];
-    if (wasStepCompleted && next?.number === this.stepNumber) {
-      this.stopRunning(`The device of step ${next.number} has left its position.`);
-    }
     if (!isOperator || !next) {
       this.flow = null;
     } else if (!this.flow || wasStepCompleted || next.number !== this.stepNumber) {
@@ -163,6 +172,8 @@ export class OrderRun {
     const { flow } = this;
     if (this.order.operator !== getUser().name) {
       this.stopRunning(`The order has passed to ${this.order.operator}.`);
+    } else if (this.findServiceObstacle()) {
+      this.stopRunning(this.findServiceObstacle());
     } else if (this.#hasStepFailed() || ["ISSUED", "IN_DOUBT"].includes(flow?.permit?.state)) {
       this.stopRunning(`Step ${this.stepNumber} has not completed.`);
     } else if (this.error || (!flow?.permit && this.findAutomaticObstacle())) {

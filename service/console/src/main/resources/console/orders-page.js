@@ -6,7 +6,7 @@ import { createBadge, createButton, createElement, createLongList, formatTime, u
 import { followList } from "./live-data.js";
 import { createLiveTable } from "./live-table.js";
 import { createOrderPage } from "./order-page.js";
-import { isActiveOrder } from "./order-run.js";
+import { isActiveOrder, isStoppedOrder } from "./order-run.js";
 import { createFilters, createPageLink, createProgress, formatCount, matchesText } from "./page-parts.js";
 import { createSchedulePage, createUploadButtons } from "./schedule-page.js";
 
@@ -17,6 +17,7 @@ const SELECTIONS = new Map([
   ["ready to start", (order) => order.state === "READY" && order.waitsFor.length === 0],
   ["awaiting approval", (order) => order.state === "AWAITING_APPROVAL"],
   ["in progress", (order) => order.state === "IN_PROGRESS"],
+  ["stopped", isStoppedOrder],
   ["mine", isOwnOrder],
   ["ended", (order) => !isActiveOrder(order)],
 ]);
@@ -28,10 +29,10 @@ const FILTERS = [
 
 const COLUMNS = {
   Title: ({ id, title }) => createElement("p", {}, createPageLink(title, "orders", { id })),
-  State: ({ state, waitsFor }) =>
-    state === "READY" && waitsFor.length > 0
-      ? [createBadge("WAITING"), ` for ${formatCount(waitsFor.length, "order")}`]
-      : createBadge(state),
+  State: (order) =>
+    order.state === "READY" && order.waitsFor.length > 0
+      ? [createBadge("WAITING"), ` for ${formatCount(order.waitsFor.length, "order")}`]
+      : createBadge(isStoppedOrder(order) ? "STOPPED" : order.state),
   Steps: (order) => createProgress(order.completedStepCount, order.stepCount),
   Author: (order) => order.author,
   Operator: (order) => order.operator,

@@ -2,7 +2,7 @@
 
 import { encodePath, getResource, submitRequest } from "./api.js";
 import { createActions, findStationObstacle } from "./authority.js";
-import { isOutstanding } from "./command-flow.js";
+import { CommandFlow, isOutstanding, isRepeatableOpening } from "./command-flow.js";
 import { createCountdown } from "./countdown.js";
 import { createConfirmedButton, JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
 import { createBadge, createButton, createElement, formatTime } from "./dom.js";
@@ -28,14 +28,17 @@ const PERMIT_COLUMNS = {
   ],
 };
 
+function requirePermitted(decision) {
+  if (decision.outcome === "REFUSED") {
+    throw new Error(decision.reasons.map((reason) => reason.message).join(" "));
+  }
+}
+
 async function openDispatchDialog(permit) {
   const issue = await getResource(encodePath`/v1/decisions/${permit.decisionId}`);
   const details = createElement("div", {}, createReasons(issue), createBasis(issue));
   openDialog(`Dispatch: ${describeCommand(permit)}`, [details], "Dispatch", async () => {
-    const decision = await submitRequest("POST", encodePath`/v1/permits/${permit.id}/dispatch`);
-    if (decision.outcome === "REFUSED") {
-      throw new Error(decision.reasons.map((reason) => reason.message).join(" "));
-    }
+    requirePermitted(await submitRequest("POST", encodePath`/v1/permits/${permit.id}/dispatch`));
   });
 }
 
@@ -67,6 +70,18 @@ function createReleaseActions(permit, user) {
   );
 }
 
+function createRepeatAction(permit) {
+  const repeatOpening = async () => {
+    const flow = new CommandFlow({ device: permit.device, action: permit.action }, () => {});
+    await flow.requestPermit(true);
+    requirePermitted(flow.decision);
+  };
+  return createActions(
+    findStationObstacle(permit.station),
+    createConfirmedButton("Open again", describeCommand(permit), repeatOpening),
+  );
+}
+
 function createResultTable(title, filters) {
   const query = new URLSearchParams(filters);
   const loadEndedPermits = async () =>
@@ -85,11 +100,17 @@ export function createPermitsPage({ user }) {
     ...PERMIT_COLUMNS,
     "": (permit) => [
       permit.state === "ISSUED" && createIssuedActions(permit, user),
+      permit.isRepeatable && createRepeatAction(permit),
       permit.state === "IN_DOUBT" && createReleaseActions(permit, user),
     ],
   };
-  const loadPermits = async () =>
-    (await getResource("/v1/permits")).sort((first, second) => getPriority(second) - getPriority(first));
+  async function loadPermits() {
+    const permits = await getResource("/v1/permits");
+    const markRepeatable = async (permit) => ({ ...permit, isRepeatable: await isRepeatableOpening(permit) });
+    return (await Promise.all(permits.map(markRepeatable))).sort(
+      (first, second) => getPriority(second) - getPriority(first),
+    );
+  }
   return createTablePage("heartbeat", [
     createLiveTable("Outstanding commands", columns, loadPermits),
     createResultTable("Your latest results", { user: user.name }),

@@ -22,5 +22,5 @@ export function openSupplyPlan(load) {
 }
 
 export function openReversalPlan(order) {
-  openPlan({ reverse: order.id, title: order.title });
+  openPlan({ reverse: order.id, title: order.title, approved: Boolean(order.approver) });
 }

@@ -49,7 +49,7 @@ function createRequestForm(tab, fields, parameters) {
   );
 }
 
-async function createPlanView(title, plan) {
+async function createPlanView(title, plan, requiresApproval = false) {
   const details = [
     createPlanNotes("Side effects", plan.sideEffects),
     createPlanNotes("Left undone", plan.undone),
@@ -67,6 +67,7 @@ async function createPlanView(title, plan) {
     title,
     await postQuery("/v1/schedules", { steps: plan.steps }, STUDY_OPTIONS),
     details.some(Boolean) ? details : createElement("p", {}, "The plan has no side effects and leaves nothing undone."),
+    requiresApproval,
   );
 }
 
@@ -106,7 +107,11 @@ function createReversalStudy(parameters) {
   const orderId = parameters.get("reverse");
   const title = `Reversal: ${parameters.get("title") ?? orderId}`;
   return createStudy(title, "Plan again", async () =>
-    createPlanView(title, await getResource(encodePath`/v1/orders/${orderId}/reversal`, STUDY_OPTIONS)),
+    createPlanView(
+      title,
+      await getResource(encodePath`/v1/orders/${orderId}/reversal`, STUDY_OPTIONS),
+      parameters.has("approved"),
+    ),
   );
 }
 

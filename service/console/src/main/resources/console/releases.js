@@ -45,7 +45,9 @@ export function createReleaseTable(title, onRelease) {
   let list = null;
   const actions = createElement("div");
   const listOwnTrips = () =>
-    list.switches.filter((row) => row.cause === "TRIPPED" && !row.releasedBy && hasAuthority(getUser(), row.station));
+    list.switches.filter(
+      (row) => row.cause === "TRIPPED" && !row.releasedBy && !row.withdrawal && hasAuthority(getUser(), row.station),
+    );
 
   function confirmRelease(switches, withdraw) {
     const { networkVersion } = list;
@@ -66,7 +68,8 @@ export function createReleaseTable(title, onRelease) {
     Switch: (row) => createStationLink(row.device, row.station, row.device),
     Cause: (row) => [createBadge(row.cause), row.openedBy && ` by ${row.openedBy}`],
     Opened: (row) => row.openedAtWallTimeMs && formatTime(row.openedAtWallTimeMs),
-    "Released by": (row) => row.releasedBy,
+    "Released by": (row) =>
+      row.withdrawal ? `Withdrawn by ${row.withdrawal.user}: ${row.withdrawal.justification}` : row.releasedBy,
     "": (row) =>
       createActions(
         findStationObstacle(row.station),

@@ -25,7 +25,7 @@ export const APPROVAL_FIELD = {
   type: "checkbox",
 };
 
-function openStoreDialog(title, steps) {
+function openStoreDialog(title, steps, requiresApproval) {
   const titleField = {
     name: "title",
     label: "Title",
@@ -33,15 +33,20 @@ function openStoreDialog(title, steps) {
     maxlength: MAX_TITLE_LENGTH,
     value: title.slice(0, MAX_TITLE_LENGTH),
   };
-  openDialog("Store as a switching order", [titleField, APPROVAL_FIELD], "Store", async (values) => {
-    const request = { title: values.title, steps, requireApproval: Boolean(values.requireApproval) };
+  const approvalField = { ...APPROVAL_FIELD, checked: requiresApproval, disabled: requiresApproval };
+  openDialog("Store as a switching order", [titleField, approvalField], "Store", async (values) => {
+    const request = {
+      title: values.title,
+      steps,
+      requireApproval: requiresApproval || Boolean(values.requireApproval),
+    };
     const { id } = await submitRequest("POST", "/v1/orders", request);
     location.hash = formatUrl("orders", { id });
   });
 }
 
 /** `details` is shown between the conclusion of `report` and its steps. */
-export function createScheduleView(title, report, details) {
+export function createScheduleView(title, report, details, requiresApproval = false) {
   const rows = listReportRows(report);
   const steps = report.steps.map((result) => result.step);
   const table = createLiveTable("Steps", { ...STEP_COLUMNS, Check: createVerdict }, () => rows, {
@@ -54,7 +59,7 @@ export function createScheduleView(title, report, details) {
     details,
     createActions(
       report.executable ? findOperatorObstacle() : "Each step must be safe or overridable.",
-      createButton("Store as order…", () => openStoreDialog(title, steps), "primary"),
+      createButton("Store as order…", () => openStoreDialog(title, steps, requiresApproval), "primary"),
     ),
     table.element,
   ];

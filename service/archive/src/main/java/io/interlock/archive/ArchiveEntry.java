@@ -4,6 +4,7 @@ import io.interlock.core.api.Event;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -37,13 +38,21 @@ public record ArchiveEntry(
                 : new ArchiveEntry(entry.predecessorVersion() + 1, entry.wallTimeMs(), receipt, events, restore);
     }
 
-    /** Returns the changed resources in order, then the reply. */
+    /** Returns the changed resources in order, then the reply. The last value of a resource is its current one. */
     public List<Resource> listResources() {
         List<Resource> resources = new ArrayList<>();
         events.forEach(event -> resources.add(event.resource()));
-        if (receipt != null) {
+        if (receipt != null && !isSuperseded(receipt.reply())) {
             resources.add(receipt.reply());
         }
         return resources;
+    }
+
+    /** The reply about an order lacks its steps, and precedes what the same entry then completed. */
+    private boolean isSuperseded(Resource reply) {
+        return reply instanceof SwitchingOrder order
+                && events.stream()
+                        .anyMatch(event -> event.resource() instanceof SwitchingOrder other
+                                && other.id().equals(order.id()));
     }
 }

@@ -42,6 +42,7 @@ class ArchitectureTest {
                         "java..",
                         "org.jspecify..",
                         "com.fasterxml.jackson.annotation",
+                        "org.pcollections..",
                         "it.unimi.dsi.fastutil..")
                 .check(CLASSES);
     }

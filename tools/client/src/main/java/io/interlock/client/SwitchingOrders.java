@@ -1,5 +1,6 @@
 package io.interlock.client;
 
+import io.interlock.client.ApiCall.RetryPolicy;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.SwitchingOrder;
@@ -31,7 +32,7 @@ public final class SwitchingOrders {
     public CompletableFuture<SwitchingOrder> createOrder(
             String title, List<ScheduleStep> steps, boolean requiresApproval, List<String> waitsFor) {
         List<OrderStep> orderSteps = steps.stream()
-                .map(step -> new OrderStep(step.device(), step.action(), step.synchronize(), step.note(), null))
+                .map(step -> new OrderStep(step.device(), step.action(), step.synchronize(), step.note()))
                 .toList();
         return caller.postJson(
                 "/v1/orders",
@@ -60,6 +61,23 @@ public final class SwitchingOrders {
 
     public CompletableFuture<SwitchingOrder> cancelOrder(String orderId) {
         return caller.sendAction(HttpMethod.DELETE, formatPath(orderId), SwitchingOrder.class);
+    }
+
+    /** Cancels an order with a {@code reason}, which also lets a user who could approve it reject it. */
+    public CompletableFuture<SwitchingOrder> cancelOrder(String orderId, String reason) {
+        return caller.sendJson(
+                HttpMethod.DELETE,
+                formatPath(orderId),
+                new OrderRequest.CancelOrder(Caller.createRequestId(), orderId, reason),
+                RetryPolicy.AFTER_FAILURE,
+                SwitchingOrder.class);
+    }
+
+    public CompletableFuture<SwitchingOrder> resumeOrder(String orderId, String justification) {
+        return caller.postJson(
+                formatPath(orderId) + "/resume",
+                new OrderRequest.ResumeOrder(Caller.createRequestId(), orderId, justification),
+                SwitchingOrder.class);
     }
 
     public CompletableFuture<OrderCheck> checkOrder(String orderId) {

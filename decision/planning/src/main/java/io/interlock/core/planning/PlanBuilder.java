@@ -207,7 +207,8 @@ public final class PlanBuilder {
         };
     }
 
-    private void applyStep(Command command, List<Reason> overrides) {
+    /** Appends a step without a check. */
+    void applyStep(Command command, List<Reason> overrides) {
         savepoints.add(study.createSavepoint());
         steps.add(new PlannedStep(command, overrides, study.applyCommand(command)));
     }

@@ -1,26 +1,24 @@
 package io.interlock.core.schedule;
 
+import io.interlock.core.api.Permit;
 import io.interlock.core.api.SwitchingOrder;
-import io.interlock.core.api.User;
-import io.interlock.core.state.InterlockState;
-import io.interlock.core.state.OrderDecider;
-import io.interlock.core.state.OrderTable;
+import io.interlock.core.format.SinceLevel;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The remaining steps of an order, checked on the present state.
  *
- * @param report numbered as in the order, without the steps whose devices will already be in position
+ * @param report numbered as in the order, without the steps that are done or whose devices will already be in position
  * @param unauthorizedSteps the numbers of the remaining steps for which the requesting user lacks authority
+ * @param permit the order's own outstanding permit. Unless it is in doubt, the report assumes that its step completes
+ * @param approvalDefect why the approval no longer counts, so that another operator must approve the order
+ * @param sideEffects those of the checked steps; empty once the order has started with a valid approval or without one
  */
-public record OrderCheck(SwitchingOrder order, ScheduleReport report, List<Integer> unauthorizedSteps) {
-    public static OrderCheck checkOrder(InterlockState state, SwitchingOrder order, User user) {
-        int nextIndex = OrderTable.findNextStep(state, order);
-        return new OrderCheck(
-                order,
-                nextIndex == order.stepCount()
-                        ? new ScheduleReport(state.getVersion(), true, true, null, List.of())
-                        : ScheduleChecker.checkRemainingSteps(state, Schedule.of(order.steps()), nextIndex),
-                OrderDecider.findUnauthorizedSteps(state.getModel(), order, nextIndex, user));
-    }
-}
+public record OrderCheck(
+        SwitchingOrder order,
+        ScheduleReport report,
+        List<Integer> unauthorizedSteps,
+        @Nullable Permit permit,
+        @Nullable String approvalDefect,
+        @SinceLevel(3) List<PlanNote> sideEffects) {}

@@ -1,6 +1,9 @@
 package io.interlock.core.schedule;
 
+import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.rules.ReasonCode;
@@ -8,7 +11,12 @@ import io.interlock.core.rules.Reason;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.study.Study;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a schedule cumulatively. */
 public final class ScheduleChecker {
@@ -16,25 +24,60 @@ public final class ScheduleChecker {
 
     /** Checks each step after all earlier ones, up to the first refusal that cannot be overridden. {@code state} is not changed. */
     public static ScheduleReport checkSchedule(InterlockState state, Schedule schedule) {
-        return checkSteps(state, schedule.steps(), 0, false);
+        Study study = new Study(state);
+        return checkSteps(state, study, schedule.steps(), (number, command) -> study.checkCommand(command));
     }
 
-    /** Checks the steps from {@code firstIndex} on, except those whose devices are already in position when their turn comes. */
-    static ScheduleReport checkRemainingSteps(InterlockState state, Schedule schedule, int firstIndex) {
-        return checkSteps(state, schedule.steps(), firstIndex, true);
+    /**
+     * Checks the pending steps of an order from {@code firstIndex} on, except those whose devices are already in position
+     * when their turn comes. {@code ownPermits} are the order's outstanding permits.
+     */
+    public static ScheduleReport checkRemainingSteps(
+            InterlockState state, List<OrderStep> steps, int firstIndex, List<Permit> ownPermits) {
+        Study study = new Study(state);
+        Set<Integer> permittedNumbers = new HashSet<>();
+        for (Permit permit : ownPermits) {
+            if (permit.state() != PermitState.IN_DOUBT) {
+                study.assumeExecution(permit);
+                permittedNumbers.add(Objects.requireNonNull(permit.orderStep()).number());
+            }
+        }
+        return checkSteps(state, study, Schedule.of(steps).steps(), (number, command) -> {
+            if (number <= firstIndex || steps.get(number - 1).completion() != null) {
+                return null;
+            }
+            return permittedNumbers.contains(number) ? List.of() : checkOrderStep(study, command);
+        });
+    }
+
+    private static @Nullable List<Reason> checkOrderStep(Study study, Command command) {
+        List<Reason> reasons = study.checkCommand(command);
+        if (reasons.stream().anyMatch(reason -> reason.code() == ReasonCode.ALREADY_IN_POSITION)) {
+            return null;
+        }
+        String obstacle = study.findCloseObstacle(command);
+        // Released clients cannot decode a new reason code, and an unreleased trip bars a step as a tag does.
+        return obstacle == null
+                ? reasons
+                : Stream.concat(Stream.of(Reason.of(ReasonCode.TAGGED, obstacle)), reasons.stream())
+                        .toList();
+    }
+
+    private interface StepCheck {
+        /** Returns the reasons that refuse the step, or null to skip it. */
+        @Nullable
+        List<Reason> checkStep(int number, Command command);
     }
 
     private static ScheduleReport checkSteps(
-            InterlockState state, List<ScheduleStep> steps, int firstIndex, boolean skipsDoneSteps) {
-        Study study = new Study(state);
+            InterlockState state, Study study, List<ScheduleStep> steps, StepCheck check) {
         List<Command> commands = resolveSteps(study, steps);
         List<ScheduleReport.StepResult> results = new ArrayList<>();
         Integer firstUnsafeStep = null;
-        for (int number = firstIndex + 1; number <= commands.size(); number++) {
+        for (int number = 1; number <= commands.size(); number++) {
             Command command = commands.get(number - 1);
-            List<Reason> reasons = study.checkCommand(command);
-            if (skipsDoneSteps
-                    && reasons.stream().anyMatch(reason -> reason.code() == ReasonCode.ALREADY_IN_POSITION)) {
+            List<Reason> reasons = check.checkStep(number, command);
+            if (reasons == null) {
                 continue;
             }
             boolean isExecutable = reasons.stream().allMatch(Reason::allowsOverride);

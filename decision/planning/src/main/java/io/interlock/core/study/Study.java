@@ -1,5 +1,6 @@
 package io.interlock.core.study;
 
+import io.interlock.core.api.Permit;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
@@ -7,17 +8,19 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.SafetyChecker;
+import io.interlock.core.state.order.OrderRules;
 import io.interlock.core.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of the live topology on which commands are checked and applied in order. Outstanding permits stay outstanding.
  * Planning reaches the rules only through this class.
  */
 public final class Study {
-
+    private final InterlockState state;
     private final TopologyState topology;
     private final SafetyChecker checker;
     private final NodeGraph graph;
@@ -26,6 +29,7 @@ public final class Study {
     private final BitSet movedDevices = new BitSet();
 
     public Study(InterlockState state) {
+        this.state = state;
         topology = state.getTopology().copy();
         checker = state.createChecker(topology);
         graph = new NodeGraph(topology);
@@ -64,6 +68,23 @@ public final class Study {
         }
         undoLog.setReading(command.device(), command.isClose() ? Reading.CLOSED : Reading.OPEN);
         return voltages.followSwitch(command.device());
+    }
+
+    /** Returns why no order may carry out {@code command}, or null. A switch that the study has moved may move again. */
+    public @Nullable String findCloseObstacle(Command command) {
+        return command.isClose() && !hasMoved(command.device())
+                ? OrderRules.findCloseObstacle(state, command.device())
+                : null;
+    }
+
+    /** Removes {@code permit}, and moves its device even if that is in travel. This cannot be rolled back. */
+    public void assumeExecution(Permit permit) {
+        Command command = resolveCommand(permit.device(), permit.action(), permit.synchronize());
+        topology.removeOutstanding(command.device(), permit.id());
+        if (topology.getReading(command.device()) == Reading.INTERMEDIATE) {
+            topology.setReading(command.device(), Reading.OPEN);
+        }
+        applyCommand(command);
     }
 
     /** Removes the outstanding permits, and makes the position of their devices unknown instead. This cannot be rolled back. */

@@ -4,10 +4,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A switch that is open against its normal position, or a breaker after any recorded opening. A supply plan
- * closes it only after a release, which ends with its next movement. No permit depends on a release.
+ * closes it only after a release, which ends with its next movement. No command outside an order depends on a release.
  *
  * @param openedBy the user whose command opened it
  * @param releasedBy the operator who released it, or null
+ * @param withdrawal the withdrawal of its release, after which no order closes it; or null
  */
 public record OpenSwitch(
         String device,
@@ -15,7 +16,11 @@ public record OpenSwitch(
         Cause cause,
         @Nullable String openedBy,
         @Nullable Long openedAtWallTimeMs,
-        @Nullable String releasedBy) {
+        @Nullable String releasedBy,
+        @Nullable Withdrawal withdrawal) {
+    /** {@code justification} is abbreviated; the archive has all of it. */
+    public record Withdrawal(String user, String justification) {}
+
     public boolean isUnreleasedTrip() {
         return cause == Cause.TRIPPED && releasedBy == null;
     }

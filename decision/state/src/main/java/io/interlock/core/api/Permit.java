@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail the cause of the current state, or empty
  * @param attestations the signatures on the release of an IN_DOUBT permit
  * @param preemptedBy the opening that voided this permit, or null
+ * @param orderStep the step of a switching order that it is for, or null
  */
 public record Permit(
         String id,
@@ -30,7 +31,8 @@ public record Permit(
         long expiresAtLogTimeMs,
         String detail,
         List<Attestation> attestations,
-        @SinceLevel(2) @Nullable Preemption preemptedBy)
+        @SinceLevel(2) @Nullable Preemption preemptedBy,
+        @SinceLevel(value = 3, omittable = true) @Nullable Step orderStep)
         implements Resource {
     public static final long LIFETIME_MS = 30_000;
 
@@ -39,6 +41,9 @@ public record Permit(
 
     /** The decision that permitted {@code user} to open {@code device}. */
     public record Preemption(String user, String device, String decisionId) {}
+
+    /** The step with {@code number}, counted from 1, of a switching order. */
+    public record Step(String orderId, int number) {}
 
     public Permit markPreempted(Preemption preemption, String newDetail) {
         return createCopy(PermitState.VOIDED, newDetail, attestations, preemption);
@@ -72,6 +77,7 @@ public record Permit(
                 expiresAtLogTimeMs,
                 newDetail,
                 newAttestations,
-                preemption);
+                preemption,
+                orderStep);
     }
 }

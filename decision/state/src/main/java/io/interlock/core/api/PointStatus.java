@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record PointStatus(
         String id,
         String station,
+        boolean loadBreaking,
         Reading reading,
         @Nullable LastKnownValue lastKnown,
         @Nullable Movement lastMovement,

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Request.OrderRequest.ApproveOrder.class, name = "approveOrder"),
     @JsonSubTypes.Type(value = Request.OrderRequest.StartOrder.class, name = "startOrder"),
     @JsonSubTypes.Type(value = Request.OrderRequest.HandOverOrder.class, name = "handOverOrder"),
+    @JsonSubTypes.Type(value = Request.OrderRequest.ResumeOrder.class, name = "resumeOrder"),
     @JsonSubTypes.Type(value = Request.OrderRequest.CancelOrder.class, name = "cancelOrder"),
     @JsonSubTypes.Type(value = Request.NoOperation.class, name = "noOperation")
 })
@@ -257,9 +258,16 @@ public sealed interface Request {
         record HandOverOrder(@Nullable String requestId, String orderId, String operator, boolean partialAuthority)
                 implements OrderRequest {}
 
-        /** Cancels an order, and all that wait for it. */
+        /** Continues a stopped order. A completed step whose device has left its position is not repeated. */
+        @SinceLevel(3)
+        record ResumeOrder(@Nullable String requestId, String orderId, String justification) implements OrderRequest {}
+
+        /** Cancels an order, and all that wait for it. A user who could approve it rejects it this way, with a {@code reason}. */
         @SinceLevel(2)
-        record CancelOrder(@Nullable String requestId, String orderId) implements OrderRequest {}
+        record CancelOrder(
+                @Nullable String requestId,
+                String orderId,
+                @SinceLevel(3) @Nullable String reason) implements OrderRequest {}
     }
 
     /** Commits an entry without effect, which measures the lower bound of latency. Yields an {@link Acknowledgement}. */

@@ -30,6 +30,7 @@ import io.interlock.core.rules.Verdict;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.log.PermitRecord.Delivery;
+import io.interlock.core.state.order.OrderRules;
 import io.interlock.core.state.supervision.Commissioning;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.TrackedPermit;
@@ -110,7 +111,7 @@ final class CommandDecider {
                     .formatted(override.id(), override.requestedBy(), override.approvedBy(), override.justification()));
         }
         Authorization authorization = acceptVerdict(user, verdict);
-        Permit permit = issuePermit(authorization, user, override);
+        Permit permit = issuePermit(authorization, user, override, request.orderId());
         PermitRecord record = request.dispatch()
                 ? dispatchPermit(authorization, permit)
                 : new PermitRecord(
@@ -118,7 +119,8 @@ final class CommandDecider {
         return createAnswer(user, request, command, reasons, record);
     }
 
-    private Permit issuePermit(Authorization authorization, User user, @Nullable RuleOverride override) {
+    private Permit issuePermit(
+            Authorization authorization, User user, @Nullable RuleOverride override, @Nullable String orderId) {
         Command command = authorization.getCommand();
         ModelDefinition.Switch device = model.getSwitch(command.device());
         return new Permit(
@@ -136,7 +138,8 @@ final class CommandDecider {
                 context.logTimeMs() + Permit.LIFETIME_MS,
                 "",
                 List.of(),
-                null);
+                null,
+                OrderRules.findPermitStep(state, orderId));
     }
 
     EntryContent.Answer decideDispatch(User user, Request.Dispatch request) {
@@ -336,7 +339,8 @@ final class CommandDecider {
             case CANCELLED ->
                 Reason.of(
                         ReasonCode.PERMIT_CANCELLED,
-                        subject + " was cancelled" + Remedies.getClause(ReasonCode.PERMIT_CANCELLED) + ".");
+                        subject + " was cancelled" + Remedies.getClause(ReasonCode.PERMIT_CANCELLED) + ". "
+                                + permit.detail());
             case VOIDED ->
                 Reason.of(
                         permit.preemptedBy() == null ? ReasonCode.SECTION_CHANGED : ReasonCode.PERMIT_PREEMPTED,

@@ -25,6 +25,9 @@ import io.interlock.core.api.Tokens;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
+import io.interlock.core.state.order.OrderPoller;
+import io.interlock.core.state.order.OrderTable;
+import io.interlock.core.state.order.OrderTracker;
 import io.interlock.core.state.supervision.OpenSwitches;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
@@ -87,8 +90,12 @@ final class EntryApplier {
         if (state.formatLevel >= Supervision.FORMAT_LEVEL) {
             state.getSupervision().finishTransaction(state.getTables(), modelChanged, this::createAlarmId, transaction);
         }
-        state.orders.trackProgress(state, previousLogTimeMs, transaction);
         Receipt receipt = content instanceof EntryContent.Answer answer ? answer.receipt() : null;
+        if (arePositionsPolled()) {
+            new OrderPoller(state, transaction).pollOrders(previousLogTimeMs);
+        } else {
+            createOrderTracker().applyTransaction(receipt, modelChanged);
+        }
         if (state.isBootstrapped() && transaction.getFormatLevel() >= 2) {
             state.proxyTable.applyEvents(
                     transaction, receipt == null ? null : receipt.submission().request(), state.getModel());
@@ -135,13 +142,18 @@ final class EntryApplier {
     private void applyAnswer(EntryContent.Answer answer) {
         Request request = answer.receipt().submission().request();
         if (request instanceof Request.Command command && command.orderId() != null) {
-            state.orders.trackOrder(state, command.orderId(), transaction);
+            if (arePositionsPolled()) {
+                new OrderPoller(state, transaction).completeStepsInPosition(command.orderId());
+            } else {
+                createOrderTracker().completeStepsInPosition(command.orderId());
+            }
         }
         switch (answer.receipt().reply()) {
             case Decision decision -> applyDecision(decision, answer.permit(), answer.preempted());
             case Permit permit -> state.getTables().permits().applyPermit(permit, transaction);
             case RuleOverride override -> applyOverride(override);
-            case SwitchingOrder order -> state.orders.applyOrder(order, transaction);
+            case SwitchingOrder order
+            when arePositionsPolled() -> new OrderPoller(state, transaction).applyReply(order);
             case Tag tag -> state.getTables().tags().applyTag(tag, transaction);
             case Alarm alarm -> state.getSupervision().getAlarms().applyAlarm(alarm, transaction);
             case AlarmList list ->
@@ -156,6 +168,14 @@ final class EntryApplier {
                 applyToken(token, request instanceof Request.IssueOwnToken issue ? issue.tokenHash() : null);
             default -> {}
         }
+    }
+
+    private boolean arePositionsPolled() {
+        return state.formatLevel < OrderTable.EVENT_LEVEL || !state.isBootstrapped();
+    }
+
+    private OrderTracker createOrderTracker() {
+        return new OrderTracker(state, state.getTables().permits(), transaction);
     }
 
     private void applyDecision(Decision decision, @Nullable PermitRecord record, List<Permit> preempted) {

@@ -31,6 +31,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.state.order.OrderTable;
 import io.interlock.core.state.supervision.Commissioning;
 import io.interlock.core.state.supervision.OpenSwitches;
 import io.interlock.core.state.supervision.Supervision;
@@ -68,7 +69,7 @@ public final class InterlockState {
                     proposal -> proposal.change().expiresAtLogTimeMs()),
             new Quota(AdminDecider.LIMITS),
             proposal -> proposal.change().proposedBy());
-    OrderTable orders = new OrderTable(List.of());
+    OrderTable orders = new OrderTable(List.of(), List.of(), FormatLevel.OLDEST);
     ProxyTable proxyTable = new ProxyTable(List.of(), List.of());
     UserDirectory users = UserDirectory.EMPTY;
     RuleModes ruleModes = RuleModes.DEFAULTS;
@@ -107,7 +108,7 @@ public final class InterlockState {
         state.incarnation = snapshot.incarnation();
         state.formatLevel = requireNonNullElse(snapshot.formatLevel(), FormatLevel.OLDEST);
         state.ruleModes = snapshot.ruleModes();
-        state.orders = new OrderTable(snapshot.orders());
+        state.orders = new OrderTable(snapshot.orders(), snapshot.switchMarks(), state.formatLevel);
         state.proxyTable = new ProxyTable(snapshot.proxySelections(), snapshot.recentDispatches());
         state.users = new UserDirectory(snapshot.users(), snapshot.credentials());
         snapshot.overrides().forEach(state.overrides::putValue);
@@ -143,6 +144,7 @@ public final class InterlockState {
                 formatLevel < Supervision.FORMAT_LEVEL ? null : getSupervision().createSnapshot(),
                 settings,
                 orders.getOrders(),
+                orders.getMarks(),
                 proxyTable.getSelections(),
                 proxyTable.getRecentDispatches());
         return FormatConverter.convertToLevel(snapshot, formatLevel);
@@ -157,7 +159,7 @@ public final class InterlockState {
         copy.formatLevel = formatLevel;
         copy.ruleModes = ruleModes;
         copy.users = users;
-        copy.orders = new OrderTable(orders.getOrders());
+        copy.orders = orders.copy();
         copy.proxyTable = proxyTable.copy();
         copy.settings = settings;
         copy.possiblyOutdatedProposals.addAll(possiblyOutdatedProposals);
@@ -340,7 +342,11 @@ public final class InterlockState {
 
     /** Returns null unless {@code device} has tripped or is switched off. */
     public @Nullable OpenSwitch findOpenSwitch(int device) {
-        return OpenSwitches.findOpenSwitch(getSupervision(), getTables(), device);
+        return OpenSwitches.findOpenSwitch(
+                getSupervision(),
+                getTables(),
+                device,
+                orders.getMark(getModel().getPoints().getId(device)).withdrawal());
     }
 
     /** Returns null if the reading of {@code point} is known, or never was. */
@@ -364,6 +370,7 @@ public final class InterlockState {
         return new PointStatus(
                 pointId,
                 station,
+                getModel().isSwitch(point) && getModel().getSwitchKind(point).isLoadBreaking(),
                 PointStatus.getPublishedReading(getTopology(), point),
                 findLastKnownValue(point),
                 findLastMovement(point),

@@ -8,16 +8,21 @@ import io.interlock.core.api.Role;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.SwitchingOrder.State;
 import io.interlock.core.api.User;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.order.OrderRules;
+import io.interlock.core.state.order.OrderTable;
+import io.interlock.core.state.order.OrderUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
 /** Decides the requests of one user about switching orders. */
 public final class OrderDecider {
-    private static final int MAX_ACTIVE_ORDER_COUNT = 10_000;
-    private static final int MAX_ACTIVE_STEP_COUNT = 50_000;
+    /** Bounds the work of one movement. */
+    private static final int MAX_STARTED_ORDERS_PER_DEVICE = 100;
+
     private static final int MAX_PREREQUISITE_COUNT = 1_000;
     private static final int MAX_NOTE_LENGTH = 500;
 
@@ -54,11 +59,9 @@ public final class OrderDecider {
             case OrderRequest.ApproveOrder approval -> approveOrder(approval).withoutSteps();
             case OrderRequest.StartOrder start -> startOrder(start).withoutSteps();
             case OrderRequest.HandOverOrder handover -> handOverOrder(handover).withoutSteps();
+            case OrderRequest.ResumeOrder resumption -> resumeOrder(resumption).withoutSteps();
             case OrderRequest.CancelOrder cancellation ->
-                requireControl(requireOrder(
-                                cancellation.orderId(), State.AWAITING_APPROVAL, State.READY, State.IN_PROGRESS))
-                        .markCancelled(user.name())
-                        .withoutSteps();
+                cancelOrder(cancellation).withoutSteps();
         };
     }
 
@@ -71,7 +74,13 @@ public final class OrderDecider {
         if (!user.name().equals(order.operator())) {
             throw RejectedException.createForbidden("Order " + order.id() + " is run by '" + order.operator() + "'");
         }
-        int index = OrderTable.findNextStep(context.state(), order);
+        if (order.stopReason() != null) {
+            throw RejectedException.createConflict(
+                    "Order %s has stopped. %s Remove the cause, or resume or cancel the order"
+                            .formatted(order.id(), order.stopReason()));
+        }
+        requireValidApproval(order);
+        int index = OrderRules.findNextStep(context.state(), order);
         if (index == order.stepCount()) {
             throw RejectedException.createConflict("Order " + order.id() + " has no remaining step");
         }
@@ -86,6 +95,12 @@ public final class OrderDecider {
                             step.action(),
                             step.device(),
                             step.synchronize() ? ", synchronized" : ""));
+        }
+        Command resolved = context.createChecker().resolveCommand(step.device(), step.action(), step.synchronize());
+        String obstacle = resolved.isClose() ? OrderRules.findCloseObstacle(context.state(), resolved.device()) : null;
+        if (obstacle != null) {
+            throw RejectedException.createConflict(
+                    "Step %d of order %s is refused. %s".formatted(index + 1, order.id(), obstacle));
         }
         return command;
     }
@@ -104,21 +119,17 @@ public final class OrderDecider {
                                     SwitchingOrder.MAX_STEP_COUNT,
                                     MAX_PREREQUISITE_COUNT));
         }
-        DecisionContext.requireCapacity("active orders", orders.getActiveCount(), MAX_ACTIVE_ORDER_COUNT);
-        DecisionContext.requireCapacity(
-                "steps in active orders", orders.getActiveStepCount() + stepCount - 1L, MAX_ACTIVE_STEP_COUNT);
         SafetyChecker checker = context.createChecker();
         List<OrderStep> steps = new ArrayList<>();
         for (OrderStep step : request.steps()) {
             try {
                 checker.resolveCommand(step.device(), step.action(), step.synchronize());
-                if (step.note() != null && !step.note().isBlank()) {
-                    DecisionContext.validateText("note", step.note(), MAX_NOTE_LENGTH);
-                }
+                DecisionContext.validateLength(
+                        "note", step.note() == null ? 0 : step.note().length(), MAX_NOTE_LENGTH);
             } catch (RejectedException e) {
                 throw RejectedException.createInvalid("Step " + (steps.size() + 1) + ": " + e.getMessage());
             }
-            steps.add(step.withCompletion(null));
+            steps.add(new OrderStep(step.device(), step.action(), step.synchronize(), step.note()).withoutBlankNote());
         }
         List<String> waitsFor = request.waitsFor().stream()
                 .distinct()
@@ -126,10 +137,11 @@ public final class OrderDecider {
                         .state()
                         .isActive())
                 .toList();
-        return new SwitchingOrder(
+        String reversedId = OrderRules.findReversedOrder(orders, steps);
+        SwitchingOrder order = new SwitchingOrder(
                 context.createId(IdType.ORDER),
                 request.title(),
-                request.requireApproval() ? State.AWAITING_APPROVAL : State.READY,
+                request.requireApproval() || reversedId != null ? State.AWAITING_APPROVAL : State.READY,
                 user.name(),
                 null,
                 null,
@@ -139,20 +151,69 @@ public final class OrderDecider {
                 0,
                 stepCount,
                 0,
-                List.copyOf(steps));
+                List.copyOf(steps),
+                null,
+                reversedId);
+        OrderUsage usage = OrderUsage.measureOrder(order);
+        orders.getUsage(user.name()).requireCapacity(usage, OrderUsage.USER_LIMIT, "user '" + user.name() + "'");
+        orders.getTotalUsage().requireCapacity(usage, OrderUsage.TOTAL_LIMIT, "all users");
+        return order;
     }
 
     private SwitchingOrder approveOrder(OrderRequest.ApproveOrder request) {
-        SwitchingOrder order = requireOrder(request.orderId(), State.AWAITING_APPROVAL);
+        SwitchingOrder order = requireActiveOrder(request.orderId());
+        if (!awaitsApproval(order)) {
+            throw RejectedException.createConflict(
+                    "Order %s is %s; expected %s".formatted(order.id(), order.state(), State.AWAITING_APPROVAL));
+        }
+        requireApprover(order);
+        return order.withApprover(user.name());
+    }
+
+    private boolean awaitsApproval(SwitchingOrder order) {
+        return order.state() == State.AWAITING_APPROVAL
+                || OrderRules.findApprovalDefect(context.state(), order) != null;
+    }
+
+    private void requireApprover(SwitchingOrder order) {
         if (order.author().equals(user.name())) {
             throw RejectedException.createForbidden(
                     "User '" + user.name() + "' wrote order " + order.id() + "; a second user must approve it");
         }
-        List<Integer> numbers = findUnauthorizedSteps(context.state().getModel(), order, 0, user);
+        List<Integer> numbers =
+                findUnauthorizedSteps(context.state().getModel(), order, order.completedStepCount(), user);
         if (!numbers.isEmpty()) {
             throw RejectedException.createForbidden(describeMissingAuthority(user, order, numbers.getFirst()));
         }
-        return order.withApprover(user.name());
+    }
+
+    private void requireValidApproval(SwitchingOrder order) {
+        String defect = OrderRules.findApprovalDefect(context.state(), order);
+        if (defect != null) {
+            throw RejectedException.createConflict("Order " + order.id() + " cannot run. " + defect);
+        }
+    }
+
+    private SwitchingOrder resumeOrder(OrderRequest.ResumeOrder request) {
+        DecisionContext.validateText("justification", request.justification(), DecisionContext.MAX_TEXT_LENGTH);
+        SwitchingOrder order = requireControl(requireOrder(request.orderId(), State.IN_PROGRESS));
+        if (order.stopReason() == null) {
+            throw RejectedException.createConflict("Order " + order.id() + " has not stopped");
+        }
+        return order.withStopReason(null).withSteps(order.steps(), order.completedStepCount());
+    }
+
+    private SwitchingOrder cancelOrder(OrderRequest.CancelOrder request) {
+        SwitchingOrder order = requireActiveOrder(request.orderId());
+        if (request.reason() != null) {
+            DecisionContext.validateText("reason", request.reason(), MAX_NOTE_LENGTH);
+        }
+        if (request.reason() != null && awaitsApproval(order) && !hasControl(order)) {
+            requireApprover(order);
+        } else {
+            requireControl(order);
+        }
+        return order.markCancelled(user.name(), request.reason());
     }
 
     private SwitchingOrder startOrder(OrderRequest.StartOrder request) {
@@ -161,7 +222,14 @@ public final class OrderDecider {
             throw RejectedException.createConflict(
                     "Order " + order.id() + " waits for " + String.join(", ", order.waitsFor()));
         }
+        requireValidApproval(order);
         requireAuthority(user, order, request.partialAuthority());
+        for (OrderStep step : order.steps()) {
+            if (orders.getStepIndices(step.device()).size() >= MAX_STARTED_ORDERS_PER_DEVICE) {
+                throw RejectedException.createConflict("The limit of %d orders in progress on device '%s' is reached"
+                        .formatted(MAX_STARTED_ORDERS_PER_DEVICE, step.device()));
+            }
+        }
         return order.withOperator(user.name(), context.state().getVersion());
     }
 
@@ -176,7 +244,7 @@ public final class OrderDecider {
     }
 
     private void requireAuthority(User operator, SwitchingOrder order, boolean acceptsPartialAuthority) {
-        int nextIndex = OrderTable.findNextStep(context.state(), order);
+        int nextIndex = OrderRules.findNextStep(context.state(), order);
         List<Integer> numbers = findUnauthorizedSteps(context.state().getModel(), order, nextIndex, operator);
         if (numbers.contains(nextIndex + 1)) {
             throw RejectedException.createForbidden(describeMissingAuthority(operator, order, nextIndex + 1));
@@ -198,17 +266,28 @@ public final class OrderDecider {
     }
 
     /** An order belongs to its author until it starts, and then to its operator. */
-    private SwitchingOrder requireControl(SwitchingOrder order) {
-        String owner = Objects.requireNonNullElse(order.operator(), order.author());
-        if (!owner.equals(user.name())
-                && !(user.hasRole(Role.SUPERVISOR)
+    private static String getOwner(SwitchingOrder order) {
+        return Objects.requireNonNullElse(order.operator(), order.author());
+    }
+
+    private boolean hasControl(SwitchingOrder order) {
+        return getOwner(order).equals(user.name())
+                || (user.hasRole(Role.SUPERVISOR)
                         && findUnauthorizedSteps(context.state().getModel(), order, 0, user)
                                         .size()
-                                < order.stepCount())) {
-            throw RejectedException.createForbidden(
-                    "Only '" + owner + "' or a supervisor of one of its stations can change order " + order.id());
+                                < order.stepCount());
+    }
+
+    private SwitchingOrder requireControl(SwitchingOrder order) {
+        if (!hasControl(order)) {
+            throw RejectedException.createForbidden("Only '" + getOwner(order)
+                    + "' or a supervisor of one of its stations can change order " + order.id());
         }
         return order;
+    }
+
+    private SwitchingOrder requireActiveOrder(String id) {
+        return requireOrder(id, State.AWAITING_APPROVAL, State.READY, State.IN_PROGRESS);
     }
 
     private SwitchingOrder requireOrder(String id, State... expectedStates) {

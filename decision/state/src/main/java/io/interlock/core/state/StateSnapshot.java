@@ -6,6 +6,7 @@ import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.User;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.state.order.SwitchMark;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.ProxyTable;
@@ -33,5 +34,6 @@ public record StateSnapshot(
         @SinceLevel(2) Supervision.@Nullable Snapshot supervision,
         @SinceLevel(2) @Nullable GridSettings settings,
         @SinceLevel(2) List<SwitchingOrder> orders,
+        @SinceLevel(3) List<SwitchMark> switchMarks,
         @SinceLevel(2) List<ProxyTable.Selection> proxySelections,
         @SinceLevel(2) List<ProxyTable.RecentDispatch> recentDispatches) {}

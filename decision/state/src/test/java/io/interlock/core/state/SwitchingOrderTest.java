@@ -9,30 +9,18 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.OrderStep;
-import io.interlock.core.api.Request;
 import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.SwitchingOrder.State;
 import io.interlock.core.api.User;
-import io.interlock.core.model.Action;
-import io.interlock.core.model.Position;
-import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.telemetry.PointValue;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Orders on three open, unconnected breakers: Q1 and Q2 in station A, and Q3 in station B. */
-class SwitchingOrderTest {
-    private final TestInterlock interlock = new TestInterlock(new TestNetworkBuilder()
-            .selectStation("A")
-            .addBreaker("Q1", "a1", "a2", Position.OPEN)
-            .addBreaker("Q2", "a3", "a4", Position.OPEN)
-            .selectStation("B")
-            .addBreaker("Q3", "b1", "b2", Position.OPEN)
-            .buildDefinition());
-
+/** The life cycle of an order: approval, start, handover and prerequisites. */
+class SwitchingOrderTest extends AbstractOrderTest {
     @Test
     void runsStepsInSequenceAcrossAHandoverAndAFailover() {
         String id = createOrder(true, List.of(), "Q1", "Q2", "Q3");
@@ -80,8 +68,7 @@ class SwitchingOrderTest {
 
     @Test
     void countsAStepThatTheNextOneUndoesAtOnce() {
-        var steps =
-                List.of(new OrderStep("Q1", CLOSE, false, null, null), new OrderStep("Q1", OPEN, false, null, null));
+        var steps = List.of(new OrderStep("Q1", CLOSE, false, null), new OrderStep("Q1", OPEN, false, null));
         String id = ((SwitchingOrder) interlock.submitRequest(
                         "alice", new OrderRequest.CreateOrder(null, "test", steps, false, List.of())))
                 .id();
@@ -117,10 +104,64 @@ class SwitchingOrderTest {
         runStep("alice", createStep(first, "Q1", CLOSE));
         startOrder(second);
 
-        interlock.submitRequest("alice", new OrderRequest.CancelOrder(null, second));
+        interlock.submitRequest("alice", new OrderRequest.CancelOrder(null, second, null));
         assertThat(Stream.of(first, second, third, fourth)
                         .map(id -> getOrder(id).state()))
                 .containsExactly(State.COMPLETED, State.CANCELLED, State.CANCELLED, State.CANCELLED);
+    }
+
+    @Test
+    void needsANewApprovalOnceTheApproverIsDisabled() {
+        String id = createOrder(true, List.of(), "Q1", "Q2");
+        interlock.submitRequest("bob", new OrderRequest.ApproveOrder(null, id));
+        assertRejected("carol", new OrderRequest.ApproveOrder(null, id), "is READY");
+        disableUser("bob");
+        assertRejected("alice", new OrderRequest.StartOrder(null, id, false), "approver 'bob' is disabled");
+        interlock.submitRequest("carol", new OrderRequest.ApproveOrder(null, id));
+        startOrder(id);
+        runStep("alice", createStep(id, "Q1", CLOSE));
+
+        disableUser("carol");
+        assertRejected("alice", createStep(id, "Q2", CLOSE), "approver 'carol' is disabled");
+        interlock.submitRequest("chief", new OrderRequest.ApproveOrder(null, id));
+        runStep("alice", createStep(id, "Q2", CLOSE));
+        assertThat(getOrder(id).state()).isEqualTo(State.COMPLETED);
+    }
+
+    @Test
+    void letsOnlyAPossibleApproverRejectAnOrder() {
+        String id = createOrder(true, List.of(), "Q1", "Q3");
+        assertRejected("bob", new OrderRequest.CancelOrder(null, id, null), "Only 'alice'");
+        assertRejected("local", new OrderRequest.CancelOrder(null, id, "wrong bay"), "no authority for step 2");
+        assertRejected("bob", new OrderRequest.CancelOrder(null, startClosing("Q2"), "wrong bay"), "Only 'alice'");
+        interlock.submitRequest("bob", new OrderRequest.CancelOrder(null, id, "wrong bay"));
+        assertThat(getOrder(id))
+                .extracting(SwitchingOrder::state, SwitchingOrder::cancelledBy, SwitchingOrder::stopReason)
+                .containsExactly(State.CANCELLED, "bob", "wrong bay");
+    }
+
+    @Test
+    void requiresApprovalOfStepsThatUndoAnApprovedOrder() {
+        String id = createOrder(true, List.of(), "Q1", "Q2");
+        interlock.submitRequest("bob", new OrderRequest.ApproveOrder(null, id));
+        startOrder(id);
+        runStep("alice", createStep(id, "Q1", CLOSE));
+        runStep("alice", createStep(id, "Q2", CLOSE));
+        interlock.reloadFollower();
+        interlock.startTerm(0);
+
+        OrderStep openQ1 = new OrderStep("Q1", OPEN, false, null);
+        assertThat(createOrder("alice", List.of(new OrderStep("Q2", OPEN, false, null), openQ1), false, List.of()))
+                .extracting(SwitchingOrder::state, SwitchingOrder::reverses)
+                .containsExactly(State.AWAITING_APPROVAL, id);
+        assertThat(createOrder("alice", List.of(openQ1, new OrderStep("Q3", CLOSE, false, null)), false, List.of())
+                        .state())
+                .isEqualTo(State.READY);
+    }
+
+    private void disableUser(String name) {
+        interlock.applyChange(
+                new AdminAction.UpdateUser(new User(name, List.of(Role.OPERATOR), true, List.of(), true)));
     }
 
     @Test
@@ -128,35 +169,5 @@ class SwitchingOrderTest {
         assertThatThrownBy(() -> createOrder(false, List.of(), "Q1", "Q7")).hasMessageContainingAll("Step 2", "Q7");
         assertThatThrownBy(() -> createOrder(false, List.of())).hasMessageContaining("0 steps");
         assertThatThrownBy(() -> createOrder(false, List.of("absent"), "Q1")).hasMessageContaining("absent");
-    }
-
-    private String createOrder(boolean requiresApproval, List<String> waitsFor, String... closedDevices) {
-        var steps = Stream.of(closedDevices)
-                .map(device -> new OrderStep(device, CLOSE, false, null, null))
-                .toList();
-        return ((SwitchingOrder) interlock.submitRequest(
-                        "alice", new OrderRequest.CreateOrder(null, "test", steps, requiresApproval, waitsFor)))
-                .id();
-    }
-
-    private void startOrder(String id) {
-        interlock.submitRequest("alice", new OrderRequest.StartOrder(null, id, false));
-    }
-
-    private SwitchingOrder getOrder(String id) {
-        return interlock.getState().getOrders().findOrder(id);
-    }
-
-    private static Request.Command createStep(String orderId, String device, Action action) {
-        return new Request.Command(device + action, device, action, false, null, true, orderId);
-    }
-
-    private void runStep(String user, Request.Command command) {
-        interlock.executeInField((Decision) interlock.submitRequest(user, command));
-        interlock.advanceTime(500);
-    }
-
-    private void assertRejected(String user, Request request, String expectedMessage) {
-        assertThatThrownBy(() -> interlock.submitRequest(user, request)).hasMessageContaining(expectedMessage);
     }
 }

@@ -31,6 +31,7 @@ public final class SampleDecision {
                 0,
                 TEXT,
                 List.of(),
+                null,
                 null);
         List<Reason> reasons = List.of(Reason.of(ReasonCode.TAGGED, TEXT));
         return new Decision(

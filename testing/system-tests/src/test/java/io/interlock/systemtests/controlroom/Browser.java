@@ -151,6 +151,16 @@ final class Browser implements AutoCloseable {
                 "Browser.setDownloadBehavior", Map.of("behavior", "allow", "downloadPath", directory.toString()));
     }
 
+    /** Returns whether the element of {@code selector} is displayed under the style sheets for paper. */
+    boolean isPrinted(String selector) {
+        driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("media", "print"));
+        try {
+            return driver.findElement(By.cssSelector(selector)).isDisplayed();
+        } finally {
+            driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("media", ""));
+        }
+    }
+
     boolean hasHorizontalOverflow(String selector) {
         return (Boolean) executeScript(
                 "const element = document.querySelector(arguments[0]); return element.scrollWidth > element.clientWidth",

@@ -214,8 +214,47 @@ class ClientCommandsTest {
         runCommand(0, "orders export " + order + " --output @outage.csv");
         assertThat(directory.resolve("outage.csv")).content().contains("operator1", "operator3");
 
-        runCommand(0, "orders run " + queryJson(0, "/id", "orders reverse " + order));
+        String rejected = queryJson(0, "/id", "orders reverse " + order);
+        assertThat(runCommand(0, "orders check " + rejected)).contains("Side effect: Earths that are removed");
+        runCommand(0, "orders reject " + rejected + " --reason premature --user operator2");
+        assertThat(runCommand(0, "orders show " + rejected)).contains("CANCELLED", "premature", device);
+        String reversal = queryJson(0, "/id", "orders reverse " + order);
+        runCommand(0, "orders approve " + reversal + " --user operator2");
+        runCommand(0, "orders run " + reversal);
         assertThat(runCommand(0, "schedule check @outage.csv")).contains("is safe");
+    }
+
+    @Test
+    void stopsAnOrderAtATripAndKeepsItsRecord() throws IOException {
+        String breaker = "S3.33.F2.Q0";
+        Files.writeString(directory.resolve("close.csv"), "device,action\n" + breaker + ",close\n");
+        String inPosition = queryJson(0, "/id", "orders create @close.csv --title closed");
+        runCommand(0, "orders run " + inPosition);
+        assertThat(runCommand(0, "orders show " + inPosition)).contains("COMPLETED", "already in position");
+
+        tripBreaker(breaker);
+        assertThat(runCommand(0, "orders show " + inPosition)).contains("tripped");
+        Files.writeString(
+                directory.resolve("test.csv"), "device,action\n%1$s,close\nS3.33.F1.Q0,open\n".formatted(breaker));
+        String order = queryJson(0, "/id", "orders create @test.csv --title reclose");
+        assertThat(runCommand(1, "orders run " + order)).contains("has tripped");
+        runCommand(0, "trips release " + breaker + " --justification patrolled");
+        runCommand(0, "orders run " + order + " --to-step 1 --override-justification test");
+        tripBreaker(breaker);
+        assertThat(runCommand(1, "orders run " + order + " --override-justification test"))
+                .contains("has stopped", "tripped");
+        runCommand(0, "orders resume " + order + " --justification permanent");
+        runCommand(0, "trips withdraw " + breaker + " --justification broken");
+        assertThat(runCommand(0, "trips release --all --station S3 --justification patrolled"))
+                .contains("Released 0");
+        runCommand(0, "orders cancel " + order);
+        assertThat(runCommand(0, "orders show " + order)).contains("CANCELLED", "by operator1", "tripped");
+        cluster.updateField("/devices/" + breaker, "{'position': 'CLOSED'}");
+    }
+
+    private void tripBreaker(String breaker) {
+        cluster.updateField("/devices/" + breaker, "{'position': 'OPEN'}");
+        waitUntil(() -> runCommand(0, "trips --station S3"), output -> output.contains(breaker));
     }
 
     @Test

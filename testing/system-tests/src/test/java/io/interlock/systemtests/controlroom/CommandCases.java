@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 import io.interlock.client.Session;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
@@ -19,6 +20,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
@@ -151,6 +153,61 @@ abstract class CommandCases extends AbstractConsoleCases {
         assertThat(session.listTags().join()).extracting(Tag::transformer).containsExactly("S2.T1");
         assertThat(browser.countElements(".symbol.tagged[data-id='S2.T1']")).isEqualTo(2);
         session.removeTag(tag.id()).join();
+    }
+
+    @Test
+    void sendsANewOpeningAfterOneWhoseReplyWasLost() {
+        String breaker = "S12.132.D2B.Q0";
+        Session other = cluster.openSession("operator2");
+        browser.searchElement(breaker);
+        browser.executeScript("""
+                const send = fetch;
+                window.fetch = (url, options) => send(url, options).then(reply => url.endsWith('/v1/commands') ? Promise.reject() : reply);
+                """);
+        browser.clickButton("Open now");
+        browser.waitForElement("aside .reading [data-value=OPEN]");
+        browser.reloadPage();
+        moveDevice(other, breaker, Action.CLOSE);
+        browser.waitForElement("aside .reading [data-value=CLOSED]");
+
+        browser.clickButton("Open");
+        browser.clickButton("Open now");
+        browser.waitForElement("aside .reading [data-value=OPEN]");
+        moveDevice(other, breaker, Action.CLOSE);
+    }
+
+    @Test
+    void repeatsAnOpeningThatIsInDoubt() {
+        String breaker = "S12.132.D2B.Q0";
+        browser.searchElement(breaker);
+        cluster.updateField("/stations/S12", "{'silent': true}");
+        browser.clickButton("Open now");
+        browser.waitForElement(".permit [data-value=IN_DOUBT]");
+        browser.openPage("permits");
+        browser.waitForText("tr:has([data-value=IN_DOUBT])", "Open again…");
+
+        browser.searchElement(breaker);
+        browser.clickButton("Open again");
+        Session session = cluster.openSession("operator1");
+        waitUntil(
+                () -> session.searchDecisions(Map.of("device", breaker, "limit", "2"))
+                        .join()
+                        .decisions(),
+                decisions -> decisions.size() == 2
+                        && decisions.stream()
+                                .allMatch(decision -> decision.action() == Action.OPEN && decision.permit() != null));
+        cluster.updateField("/stations/S12", "{'silent': false}");
+        waitUntil(
+                () -> session.listOutstandingPermits().join(),
+                permits -> permits.stream().noneMatch(permit -> permit.device().equals(breaker)));
+        moveDevice(session, breaker, Action.CLOSE);
+    }
+
+    private static void moveDevice(Session session, String device, Action action) {
+        Decision decision = session.submitCommand(
+                        new Request.Command(UUID.randomUUID().toString(), device, action, false, null, true))
+                .join();
+        assertThat(session.awaitFieldResult(decision.permitId()).join().state()).isEqualTo(PermitState.COMPLETED);
     }
 
     @Test

@@ -51,6 +51,9 @@ abstract class OrderCases extends AbstractConsoleCases {
 
         browser.clickButton("Reverse");
         storeOrder();
+        browser.waitForText("main", "reverses the approved order");
+        switchUser("operator1");
+        browser.clickButton("Approve");
         runOrder();
         assertThat(cluster.openSession("operator1")
                         .getSupervision()
@@ -150,6 +153,64 @@ abstract class OrderCases extends AbstractConsoleCases {
     }
 
     @Test
+    void showsSideEffectsToAnApproverWhoRejectsTheOrder() {
+        String id = cluster.openSession("operator2")
+                .getOrders()
+                .createOrder(MARKUP, List.of(createStep("S13.33.F1.Q0", Action.OPEN)), true, List.of())
+                .join()
+                .id();
+        browser.openPage("orders?id=" + id);
+        browser.waitForText("main section", "Loads that lose supply");
+        browser.saveScreenshot("order-approval");
+        browser.clickButton("Reject…");
+        browser.typeText("[name=reason]", MARKUP + Keys.ENTER);
+        browser.waitForText(".stop-reason", MARKUP);
+        browser.waitForText("tbody", "S13.33.F1.Q0");
+    }
+
+    @Test
+    void showsAStopAndKeepsTheStepsOfACancelledOrder() {
+        String second = "S12.132.D2B.Q0";
+        String id = openOrder(
+                createStep(BREAKER, Action.OPEN),
+                createStep(DISCONNECTOR, Action.OPEN),
+                createStep(second, Action.OPEN));
+        browser.clickButton("Start");
+        browser.clickButton("Request permit");
+        browser.waitForText(".under-way", "Step 1");
+        switchUser("operator2");
+        browser.waitForText(".under-way", "Step 1");
+        browser.waitForElement(".study [data-value=SAFE]");
+        switchUser("operator1");
+        browser.clickButton("Dispatch");
+        browser.waitForText("aside h2", "Step 2");
+        browser.clickButton("Request permit");
+        browser.waitForElement(".permit [data-value=ISSUED]");
+
+        cluster.updateField("/devices/" + BREAKER, "{'position': 'CLOSED'}");
+        browser.waitForText("tbody .interruption", "was closed again without a permit");
+        browser.waitForElement(".heading [data-value=STOPPED]");
+        browser.waitForElement(".notices [data-value=CANCELLED]");
+        browser.saveScreenshot("order-stopped");
+        assertThat(browser.isPrinted(".notices")).isFalse();
+        browser.clickButton("Resume…");
+        browser.typeText("[name=justification]", "closed for a test" + Keys.ENTER);
+        browser.waitForText("tbody .interruption", "Resolved by operator1");
+
+        cluster.openSession("operator2")
+                .submitCommand(new Request.Command("out of turn", second, Action.OPEN, false, null, true))
+                .join();
+        browser.waitForText("tbody", "operator2, out of turn");
+        cluster.openSession("operator1").getOrders().cancelOrder(id).join();
+        browser.reloadPage();
+        browser.waitForText("tbody", "operator2, out of turn");
+        browser.clickButton("Reverse");
+        browser.waitForText("tbody", "CLOSE " + second);
+        storeOrder();
+        runOrder();
+    }
+
+    @Test
     void warnsOfMissingAuthorityBeforeTheFirstStep() {
         var change =
                 new AdminAction.UpdateUser(new User("operator9", List.of(Role.OPERATOR), false, List.of("S12"), false));
@@ -176,7 +237,7 @@ abstract class OrderCases extends AbstractConsoleCases {
         return new ScheduleStep(device, action, false, MARKUP);
     }
 
-    private void openOrder(ScheduleStep... steps) {
+    private String openOrder(ScheduleStep... steps) {
         browser.openPage("orders");
         SwitchingOrder order = cluster.openSession("operator1")
                 .getOrders()
@@ -184,6 +245,7 @@ abstract class OrderCases extends AbstractConsoleCases {
                 .join();
         browser.clickElement("tr[data-key='" + order.id() + "'] a");
         browser.waitForElement(".study");
+        return order.id();
     }
 
     private void uploadSchedule(Path file, String content) throws IOException {

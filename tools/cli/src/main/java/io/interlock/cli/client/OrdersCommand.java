@@ -12,6 +12,7 @@ import io.interlock.core.schedule.SupplyPlan;
 import io.interlock.protocol.codec.Json;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ public final class OrdersCommand extends SteppingCommand {
     private static final String PARTIAL_HELP = "Accept that the operator lacks authority for a later step.";
     private static final Table<SwitchingOrder> ORDERS = new Table<SwitchingOrder>()
             .addColumn("ORDER", SwitchingOrder::id)
-            .addColumn("STATE", SwitchingOrder::state)
+            .addColumn("STATE", order -> isStopped(order) ? "STOPPED" : order.state())
             .addColumn("DONE", order -> order.completedStepCount() + "/" + order.stepCount())
             .addColumn("AUTHOR", SwitchingOrder::author)
             .addColumn("APPROVER", SwitchingOrder::approver)
@@ -122,9 +123,9 @@ public final class OrdersCommand extends SteppingCommand {
             @Option(names = "--override-justification", paramLabel = "TEXT", description = OVERRIDE_HELP) @Nullable
                     String justification) {
         return runWithSession(session -> {
-            for (int previousStep = 0; ; ) {
+            while (true) {
                 OrderCheck check = session.getOrders().checkOrder(orderId).join();
-                if (!isRunnable(check.report(), justification)) {
+                if (isStopped(check.order()) || !isRunnable(check.report(), justification)) {
                     return printCheck(check);
                 }
                 if (check.order().state() != SwitchingOrder.State.IN_PROGRESS
@@ -134,24 +135,19 @@ public final class OrdersCommand extends SteppingCommand {
                             .join();
                 }
                 if (check.report().steps().isEmpty()) {
-                    return ExitCode.OK;
+                    List<String> departures = listInterruptions(check.order());
+                    departures.forEach(this::printDiagnostic);
+                    return departures.isEmpty() ? ExitCode.OK : EXIT_NEGATIVE_RESULT;
                 }
                 ScheduleReport.StepResult next = check.report().steps().getFirst();
                 if (lastStep != null && next.number() > lastStep) {
                     return ExitCode.OK;
-                }
-                // Repeating the step would reclose a breaker that has just tripped.
-                if (next.number() <= previousStep) {
-                    printDiagnostic("Stopped: '%s' of step %d has left its position."
-                            .formatted(next.step().device(), next.number()));
-                    return EXIT_NEGATIVE_RESULT;
                 }
                 int exitCode = runStep(
                         session, next.number(), next.step(), next.needsOverride() ? justification : null, orderId);
                 if (exitCode != ExitCode.OK) {
                     return exitCode;
                 }
-                previousStep = next.number();
             }
         });
     }
@@ -166,8 +162,39 @@ public final class OrdersCommand extends SteppingCommand {
     }
 
     @Command(name = "cancel", description = "Cancel an order, and all that wait for it.")
-    int cancelOrder(@Parameters(paramLabel = "ORDER") String orderId) {
-        return printRow(session -> session.getOrders().cancelOrder(orderId), ORDERS);
+    int cancelOrder(
+            @Parameters(paramLabel = "ORDER") String orderId,
+            @Option(names = "--reason", paramLabel = "TEXT", description = "Why it is cancelled.") @Nullable
+                    String reason) {
+        return printRow(
+                session -> reason == null
+                        ? session.getOrders().cancelOrder(orderId)
+                        : session.getOrders().cancelOrder(orderId, reason),
+                ORDERS);
+    }
+
+    @Command(name = "reject", description = "Cancel another user's order instead of approving it.")
+    int rejectOrder(
+            @Parameters(paramLabel = "ORDER") String orderId,
+            @Option(
+                            names = "--reason",
+                            paramLabel = "TEXT",
+                            required = true,
+                            description = "What its author must change.")
+                    String reason) {
+        return cancelOrder(orderId, reason);
+    }
+
+    @Command(name = "resume", description = "Let a stopped order continue. No completed step is repeated.")
+    int resumeOrder(
+            @Parameters(paramLabel = "ORDER") String orderId,
+            @Option(
+                            names = "--justification",
+                            paramLabel = "TEXT",
+                            required = true,
+                            description = "Why it may continue.")
+                    String justification) {
+        return printRow(session -> session.getOrders().resumeOrder(orderId, justification), ORDERS);
     }
 
     @Command(name = "export", description = "Write an order with its progress as CSV, which 'orders create' reads.")
@@ -188,8 +215,9 @@ public final class OrdersCommand extends SteppingCommand {
                 return printResult(plan, PlanTexts::formatPlan, plan.feasible());
             }
             plan.notes().forEach(this::printHint);
+            boolean wasApproved = session.getOrders().getOrder(orderId).join().approver() != null;
             SwitchingOrder reversal = session.getOrders()
-                    .createOrder("Reversal of " + orderId, plan.steps(), requiresApproval, List.of())
+                    .createOrder("Reversal of " + orderId, plan.steps(), requiresApproval || wasApproved, List.of())
                     .join();
             return printResult(reversal, OrdersCommand::formatOrder, true);
         });
@@ -199,10 +227,33 @@ public final class OrdersCommand extends SteppingCommand {
         if (!check.unauthorizedSteps().isEmpty()) {
             printHint("warning: you have no authority for the steps " + check.unauthorizedSteps());
         }
+        List<String> obstacles = new ArrayList<>(listInterruptions(check.order()));
+        if (isStopped(check.order())) {
+            obstacles.add("The order has stopped. Remove the cause, or use 'orders resume' or 'orders cancel'.");
+        }
+        if (check.approvalDefect() != null) {
+            obstacles.add(check.approvalDefect());
+        }
         return printResult(
                 check,
-                ignored -> formatReport(check.report(), 0),
-                check.report().safe());
+                ignored -> Stream.of(
+                                formatReport(check.report(), 0),
+                                check.sideEffects().stream().map(note -> "Side effect: " + note.message()),
+                                obstacles.stream())
+                        .flatMap(lines -> lines),
+                check.report().safe() && obstacles.isEmpty());
+    }
+
+    private static boolean isStopped(SwitchingOrder order) {
+        return order.state().isActive() && order.stopReason() != null;
+    }
+
+    private static List<String> listInterruptions(SwitchingOrder order) {
+        return IntStream.range(0, order.steps().size())
+                .filter(index -> order.steps().get(index).hasUnresolvedInterruption())
+                .mapToObj(index -> "Step " + (index + 1) + ": "
+                        + formatInterruption(order.steps().get(index).interruption()))
+                .toList();
     }
 
     private static Stream<String> formatOrder(SwitchingOrder order) {
@@ -216,9 +267,13 @@ public final class OrdersCommand extends SteppingCommand {
                                 : steps.get(index).action())
                 .addColumn("DEVICE", index -> steps.get(index).device())
                 .addColumn("DONE", index -> formatCompletion(steps.get(index).completion()))
-                .addColumn("NOTE", index -> steps.get(index).note());
+                .addColumn("NOTE", index -> steps.get(index).note())
+                .addColumn(
+                        "INTERRUPTION",
+                        index -> formatInterruption(steps.get(index).interruption()));
         return Stream.of(
                         ORDERS.formatRows(List.of(order)),
+                        Stream.ofNullable(order.stopReason()),
                         Stream.of(""),
                         table.formatRows(
                                 IntStream.range(0, steps.size()).boxed().toList()))
@@ -230,6 +285,17 @@ public final class OrdersCommand extends SteppingCommand {
             return completion == null ? "" : "already in position";
         }
         return Instant.ofEpochMilli(completion.wallTimeMs())
-                + (completion.user() == null ? " without a permit" : " by " + completion.user());
+                + (completion.user() == null ? " without a permit" : " by " + completion.user())
+                + (completion.outOfTurn() ? ", out of turn" : "");
+    }
+
+    private static String formatInterruption(OrderStep.@Nullable Interruption interruption) {
+        return interruption == null
+                ? ""
+                : "%s (%s%s)"
+                        .formatted(
+                                interruption.message(),
+                                Instant.ofEpochMilli(interruption.wallTimeMs()),
+                                interruption.resolvedBy() == null ? "" : ", resolved by " + interruption.resolvedBy());
     }
 }

@@ -35,7 +35,13 @@ public final class TripsCommand extends ClientCommand {
                             ? null
                             : Instant.ofEpochMilli(device.openedAtWallTimeMs()))
             .addColumn("OPENED BY", OpenSwitch::openedBy)
-            .addColumn("RELEASED BY", OpenSwitch::releasedBy);
+            .addColumn("RELEASED BY", OpenSwitch::releasedBy)
+            .addColumn(
+                    "WITHDRAWN BY",
+                    device -> device.withdrawal() == null
+                            ? null
+                            : device.withdrawal().user() + ": "
+                                    + device.withdrawal().justification());
 
     @Option(
             names = "--station",
@@ -56,7 +62,9 @@ public final class TripsCommand extends ClientCommand {
             description = "State that plans may close devices. A release ends when its device moves.")
     int releaseSwitches(
             @Parameters(paramLabel = "DEVICE") @Nullable List<String> devices,
-            @Option(names = "--all", description = "Every tripped breaker in your area, instead of named devices.")
+            @Option(
+                            names = "--all",
+                            description = "Every tripped breaker in your area whose release was not withdrawn.")
                     boolean all,
             @Mixin Justification justification) {
         if (all == (devices != null)) {
@@ -70,7 +78,9 @@ public final class TripsCommand extends ClientCommand {
             OpenSwitchList list =
                     session.getSupervision().listOpenSwitches(station).join();
             List<String> tripped = list.switches().stream()
-                    .filter(device -> device.isUnreleasedTrip() && user.hasAuthority(device.station()))
+                    .filter(device -> device.isUnreleasedTrip()
+                            && device.withdrawal() == null
+                            && user.hasAuthority(device.station()))
                     .map(OpenSwitch::device)
                     .toList();
             return submitReleases(session, tripped, false, list.networkVersion(), justification.text);

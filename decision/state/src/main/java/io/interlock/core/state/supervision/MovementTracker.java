@@ -146,6 +146,7 @@ final class MovementTracker {
                 transaction.getWallTimeMs(),
                 logTimeMs,
                 history.omittedCount());
+        transaction.addMovement(movement);
         boolean isTrip = isPossibleTrip(model.getSwitchKind(device), action, cause);
         boolean isWithinLimits = limits.hasToken(history);
         if (isTrip) {

@@ -16,7 +16,8 @@ public final class OpenSwitches {
     private OpenSwitches() {}
 
     /** Returns null unless {@code device} is an {@link OpenSwitch} by its last known position. */
-    public static @Nullable OpenSwitch findOpenSwitch(Supervision supervision, NetworkTables tables, int device) {
+    public static @Nullable OpenSwitch findOpenSwitch(
+            Supervision supervision, NetworkTables tables, int device, OpenSwitch.@Nullable Withdrawal withdrawal) {
         ModelDefinition.Switch definition = tables.grid().getModel().getSwitch(device);
         if (definition.kind() == SwitchKind.EARTHING_SWITCH
                 || supervision.findKnownValue(device, tables) != Reading.OPEN) {
@@ -35,16 +36,21 @@ public final class OpenSwitches {
                     OpenSwitch.Cause.UNRECORDED,
                     null,
                     null,
-                    history.releasedBy());
+                    history.releasedBy(),
+                    withdrawal);
         }
-        boolean isTrip = MovementTracker.isPossibleTrip(definition.kind(), movement.action(), movement.cause());
         return new OpenSwitch(
                 definition.id(),
                 definition.station(),
-                isTrip ? OpenSwitch.Cause.TRIPPED : OpenSwitch.Cause.SWITCHED_OFF,
+                isTrip(definition.kind(), movement) ? OpenSwitch.Cause.TRIPPED : OpenSwitch.Cause.SWITCHED_OFF,
                 movement.user(),
                 movement.wallTimeMs(),
-                history.releasedBy());
+                history.releasedBy(),
+                withdrawal);
+    }
+
+    public static boolean isTrip(SwitchKind kind, Movement movement) {
+        return MovementTracker.isPossibleTrip(kind, movement.action(), movement.cause());
     }
 
     public static void applyRelease(Supervision supervision, GridModel model, SwitchRelease release) {

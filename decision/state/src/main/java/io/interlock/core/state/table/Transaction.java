@@ -2,6 +2,7 @@ package io.interlock.core.state.table;
 
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Event;
+import io.interlock.core.api.Movement;
 import io.interlock.core.api.Resource;
 import io.interlock.core.state.log.AlarmChange;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ public final class Transaction {
     private final int formatLevel;
     private final List<Event> events = new ArrayList<>();
     private final List<ReportedChange> reportedChanges = new ArrayList<>();
+    private final List<Movement> movements = new ArrayList<>();
     private final List<AlarmChange> alarmChanges = new ArrayList<>();
 
     public Transaction(long version, long logTimeMs, long wallTimeMs, int formatLevel) {
@@ -60,6 +62,15 @@ public final class Transaction {
 
     public List<AlarmChange> getAlarmChanges() {
         return alarmChanges;
+    }
+
+    public void addMovement(Movement movement) {
+        movements.add(movement);
+    }
+
+    /** Returns all movements of the entry in sequence, also those that exceed the rate limit of events. */
+    public List<Movement> getMovements() {
+        return movements;
     }
 
     void addReportedChange(ReportedChange change) {

@@ -4,14 +4,17 @@ import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 
+import io.interlock.archive.Archive;
 import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.SwitchingOrder;
-import io.interlock.core.planning.ScheduleReverser;
+import io.interlock.core.planning.OrderStudies;
 import io.interlock.core.schedule.OrderCheck;
 import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.Schedule;
+import io.interlock.core.state.order.OrderRules;
 import io.interlock.protocol.codec.CsvRows;
 import io.interlock.protocol.codec.ScheduleFiles;
 import io.interlock.protocol.http.ApiHeaders;
@@ -24,6 +27,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -60,7 +64,8 @@ final class OrderRoutes {
                 Route.define(GET, "/v1/orders/{orderId}", "Get an active or ended order with its steps")
                         .replyWith(
                                 SwitchingOrder.class,
-                                exchange -> readOrder(exchange).thenApplyAsync(Content::encodeJson, context.workers())),
+                                exchange ->
+                                        readRecord(exchange).thenApplyAsync(Content::encodeJson, context.workers())),
                 Route.define(
                                 GET,
                                 "/v1/orders/{orderId}/check",
@@ -73,8 +78,7 @@ final class OrderRoutes {
                                         .thenCompose(order -> context.readState(
                                                 exchange,
                                                 QueryClass.STUDY,
-                                                state -> ScheduleReverser.reverseSchedule(
-                                                        state, selectReversibleSteps(order))))),
+                                                state -> OrderStudies.reverseOrder(state, order)))),
                 Route.define(
                                 GET,
                                 "/v1/orders/{orderId}/export",
@@ -82,12 +86,16 @@ final class OrderRoutes {
                         .replyWithMedia(
                                 List.of(ApiHeaders.CSV),
                                 exchange ->
-                                        readOrder(exchange).thenApplyAsync(OrderRoutes::formatCsv, context.workers())),
+                                        readRecord(exchange).thenApplyAsync(OrderRoutes::formatCsv, context.workers())),
                 defineRequest(POST, "/approve", "Approve another user's order", OrderRequest.ApproveOrder.class),
                 defineRequest(POST, "/start", "Become the operator of an order", OrderRequest.StartOrder.class),
                 defineRequest(POST, "/handover", "Pass an order to another operator", OrderRequest.HandOverOrder.class),
+                defineRequest(POST, "/resume", "Continue a stopped order", OrderRequest.ResumeOrder.class),
                 defineRequest(
-                        DELETE, "", "Cancel an order and those that wait for it", OrderRequest.CancelOrder.class));
+                        DELETE,
+                        "",
+                        "Cancel or reject an order, and cancel those that wait for it",
+                        OrderRequest.CancelOrder.class));
     }
 
     private Route defineRequest(HttpMethod method, String suffix, String summary, Class<? extends OrderRequest> type) {
@@ -104,41 +112,68 @@ final class OrderRoutes {
                         Consistency.LINEARIZABLE,
                         state -> Optional.ofNullable(state.getOrders().findActiveOrder(id)))
                 .thenCompose(active -> active.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> context.service()
-                                .queryArchive(
-                                        user,
-                                        archive -> Optional.ofNullable(archive.findResource(SwitchingOrder.class, id))
-                                                .orElseThrow(() -> RejectedException.createNotFound("order", id)))));
+                        .orElseGet(() -> context.service().queryArchive(user, archive -> readEndedOrder(archive, id))));
+    }
+
+    /** Also marks the steps whose devices have left their position since the order ended. */
+    private CompletableFuture<SwitchingOrder> readRecord(Exchange exchange) {
+        return readOrder(exchange)
+                .thenCompose(order -> context.service()
+                        .queryStateCopy(
+                                exchange.getUser().name(),
+                                QueryClass.INTERACTIVE,
+                                state -> OrderRules.markDepartures(state, order)));
+    }
+
+    private static SwitchingOrder readEndedOrder(Archive archive, String id) {
+        SwitchingOrder order = archive.findResource(SwitchingOrder.class, id);
+        if (order == null) {
+            throw RejectedException.createNotFound("order", id);
+        }
+        List<OrderStep> steps = order.steps().stream()
+                .map(step -> addLateCompletion(archive, step))
+                .toList();
+        int completedCount = (int)
+                steps.stream().takeWhile(step -> step.completion() != null).count();
+        return order.withSteps(steps, completedCount);
+    }
+
+    /** A command that was in the field when its order was cancelled still moves its device. */
+    private static OrderStep addLateCompletion(Archive archive, OrderStep step) {
+        Permit permit =
+                step.completion() != null || step.permitId() == null ? null : archive.findEndedPermit(step.permitId());
+        if (permit == null || permit.state() != PermitState.COMPLETED) {
+            return step;
+        }
+        long wallTimeMs = Objects.requireNonNull(archive.findLastChange(permit.id()))
+                .decodeEntry()
+                .wallTimeMs();
+        return step.withCompletion(new OrderStep.Completion(wallTimeMs, true, permit.holder(), false));
     }
 
     private CompletableFuture<Content> checkOrder(Exchange exchange) {
-        String id = exchange.getParameter("orderId");
-        return context.readState(exchange, QueryClass.STUDY, state -> {
-            SwitchingOrder order = state.getOrders().findOrder(id);
-            if (order == null || order.state() == SwitchingOrder.State.CANCELLED) {
-                throw RejectedException.createNotFound("active order", id);
-            }
-            return OrderCheck.checkOrder(state, order, exchange.getUser());
-        });
-    }
-
-    /** Returns all steps of an order that has yet to start, and otherwise those that moved their device. */
-    private static Schedule selectReversibleSteps(SwitchingOrder order) {
-        if (order.operator() == null && order.state().isActive()) {
-            return Schedule.of(order.steps());
-        }
-        List<OrderStep> steps = order.steps().stream()
-                .filter(step -> step.completion() != null && step.completion().moved())
-                .toList();
-        if (steps.isEmpty()) {
-            throw RejectedException.createConflict("Order " + order.id() + " has moved no device");
-        }
-        return Schedule.of(steps);
+        return readOrder(exchange)
+                .thenCompose(earlier -> context.readState(exchange, QueryClass.STUDY, state -> {
+                    SwitchingOrder current = state.getOrders().findOrder(earlier.id());
+                    SwitchingOrder order = earlier.state().isActive() && current != null ? current : earlier;
+                    if (order.state() == SwitchingOrder.State.CANCELLED) {
+                        throw RejectedException.createNotFound("active order", order.id());
+                    }
+                    return OrderStudies.checkOrder(state, order, exchange.getUser());
+                }));
     }
 
     private static Content formatCsv(SwitchingOrder order) {
-        Buffer csv = Buffer.buffer(
-                CsvRows.formatRow("step", "device", "action", "synchronize", "note", "completed_at", "moved_by"));
+        Buffer csv = Buffer.buffer(CsvRows.formatRow(
+                "step",
+                "device",
+                "action",
+                "synchronize",
+                "note",
+                "completed_at",
+                "moved_by",
+                "out_of_turn",
+                "interruption"));
         int number = 0;
         for (OrderStep step : order.steps()) {
             OrderStep.Completion completion = step.completion();
@@ -149,7 +184,9 @@ final class OrderRoutes {
                     step.synchronize() ? "yes" : "",
                     step.note(),
                     completion == null ? null : Instant.ofEpochMilli(completion.wallTimeMs()),
-                    completion == null ? null : completion.user()));
+                    completion == null ? null : completion.user(),
+                    completion != null && completion.outOfTurn() ? "yes" : "",
+                    step.interruption() == null ? null : step.interruption().message()));
         }
         return new Content(ApiHeaders.CSV, csv);
     }

@@ -1,0 +1,69 @@
+package io.interlock.core.planning;
+
+import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.SwitchingOrder;
+import io.interlock.core.api.User;
+import io.interlock.core.schedule.OrderCheck;
+import io.interlock.core.schedule.Plan;
+import io.interlock.core.schedule.PlanNote;
+import io.interlock.core.schedule.Schedule;
+import io.interlock.core.schedule.ScheduleChecker;
+import io.interlock.core.schedule.ScheduleReport;
+import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.OrderDecider;
+import io.interlock.core.state.order.OrderRules;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+
+/** Checks and reverses stored orders, which must have their steps. {@code state} is not changed. */
+public final class OrderStudies {
+    private OrderStudies() {}
+
+    public static OrderCheck checkOrder(InterlockState state, SwitchingOrder order, User user) {
+        int nextIndex = OrderRules.findNextStep(state, order);
+        List<Permit> permits = OrderRules.listOutstandingPermits(state, order);
+        ScheduleReport report = nextIndex == order.stepCount()
+                ? new ScheduleReport(state.getVersion(), true, true, null, List.of())
+                : ScheduleChecker.checkRemainingSteps(state, order.steps(), nextIndex, permits);
+        String approvalDefect = OrderRules.findApprovalDefect(state, order);
+        return new OrderCheck(
+                OrderRules.markDepartures(state, order),
+                report,
+                OrderDecider.findUnauthorizedSteps(state.getModel(), order, nextIndex, user),
+                permits.isEmpty() ? null : permits.getLast(),
+                approvalDefect,
+                order.operator() == null || approvalDefect != null ? listSideEffects(state, report) : List.of());
+    }
+
+    /** Plans to undo all steps of an order that has yet to start, and otherwise those that may have moved their device. */
+    public static Plan reverseOrder(InterlockState state, SwitchingOrder order) {
+        List<OrderStep> steps = order.operator() == null && order.state().isActive()
+                ? order.steps()
+                : order.steps().stream()
+                        .filter(step -> step.completion() == null
+                                ? step.permitId() != null
+                                : step.completion().moved())
+                        .toList();
+        if (steps.isEmpty()) {
+            throw RejectedException.createConflict("Order " + order.id() + " has moved no device");
+        }
+        return ScheduleReverser.reverseSchedule(state, Schedule.of(steps));
+    }
+
+    private static List<PlanNote> listSideEffects(InterlockState state, ScheduleReport report) {
+        PlanBuilder plan = new PlanBuilder(state);
+        SideEffects sideEffects = new SideEffects(plan);
+        for (ScheduleReport.StepResult result : report.steps()) {
+            if (result.reasons().isEmpty() || result.needsOverride()) {
+                ScheduleStep step = result.step();
+                plan.applyStep(
+                        plan.getStudy().resolveCommand(step.device(), step.action(), step.synchronize()),
+                        result.reasons());
+            }
+        }
+        return sideEffects.listAll(IntSet.of(), device -> true);
+    }
+}

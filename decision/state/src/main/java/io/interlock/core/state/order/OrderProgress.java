@@ -1,0 +1,156 @@
+package io.interlock.core.state.order;
+
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.SwitchingOrder;
+import io.interlock.core.model.Action;
+import io.interlock.core.state.InterlockState;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of one started order while an entry changes them. {@code indices} are always those of its steps on one device. */
+final class OrderProgress {
+    private static final int NONE = -1;
+
+    private final InterlockState state;
+    private final SwitchingOrder order;
+    private final long wallTimeMs;
+    private List<OrderStep> steps;
+    private boolean isChanged;
+    private int nextIndex;
+
+    OrderProgress(InterlockState state, SwitchingOrder order, long wallTimeMs) {
+        this.state = state;
+        this.order = order;
+        this.wallTimeMs = wallTimeMs;
+        steps = order.steps();
+        nextIndex = order.completedStepCount();
+    }
+
+    void applyMovement(Movement movement, IntList indices) {
+        int pendingIndex = findFirstPending(indices);
+        int doneIndex = findLastDone(indices);
+        boolean isTrip = OrderRules.isTrip(state, movement);
+        boolean isTarget = pendingIndex != NONE && steps.get(pendingIndex).action() == movement.action();
+        boolean undoesStep = doneIndex != NONE && steps.get(doneIndex).action() != movement.action();
+        if (isTarget && (!undoesStep || (pendingIndex == nextIndex && !isTrip))) {
+            completeStep(
+                    pendingIndex,
+                    new OrderStep.Completion(movement.wallTimeMs(), true, movement.user(), pendingIndex > nextIndex));
+            resolveStep(pendingIndex, movement.user());
+        } else if (undoesStep && doneIndex < nextIndex) {
+            interruptStep(doneIndex, OrderRules.describeDeparture(state, movement));
+        } else if (undoesStep) {
+            // It was done out of turn, and its turn is still to come.
+            setStep(doneIndex, steps.get(doneIndex).withCompletion(null));
+            if (isTrip) {
+                interruptStep(doneIndex, OrderRules.describeDeparture(state, movement));
+            }
+        } else if (doneIndex != NONE) {
+            resolveStep(doneIndex, movement.user());
+        } else if (isTrip) {
+            interruptStep(pendingIndex, OrderRules.describeDeparture(state, movement));
+        }
+    }
+
+    /** Interrupts the pending close of a device if {@code withdrawal} is not null, and otherwise resolves it. */
+    void applyRelease(String user, @Nullable String withdrawal, IntList indices) {
+        indices.intStream()
+                .filter(index -> steps.get(index).completion() == null
+                        && steps.get(index).action() == Action.CLOSE)
+                .limit(1)
+                .forEach(index -> {
+                    if (withdrawal == null) {
+                        resolveStep(index, user);
+                    } else {
+                        interruptStep(index, new OrderStep.Interruption(wallTimeMs, withdrawal, null));
+                    }
+                });
+    }
+
+    void applyDispatch(int index, String permitId) {
+        setStep(index, steps.get(index).withPermitId(permitId));
+    }
+
+    void resolveAllSteps(String user) {
+        for (int index = 0; index < steps.size(); index++) {
+            resolveStep(index, user);
+        }
+    }
+
+    /** Completes the next steps whose devices are at rest in their target position, and returns the order, or null if it is unchanged. */
+    @Nullable
+    SwitchingOrder finishOrder() {
+        while (nextIndex < steps.size() && OrderRules.isDone(state, steps.get(nextIndex))) {
+            completeStep(nextIndex, OrderRules.createCompletion(state, order, steps.get(nextIndex), wallTimeMs));
+        }
+        return isChanged ? order.withStopReason(findStopReason()).withSteps(List.copyOf(steps), nextIndex) : null;
+    }
+
+    private @Nullable String findStopReason() {
+        for (int index = 0; index < steps.size(); index++) {
+            OrderStep.Interruption interruption = steps.get(index).interruption();
+            if (interruption != null && interruption.resolvedBy() == null) {
+                return "Step " + (index + 1) + ": " + interruption.message();
+            }
+        }
+        return null;
+    }
+
+    private void completeStep(int index, OrderStep.Completion completion) {
+        OrderStep step = steps.get(index);
+        setStep(index, step.withCompletion(completion));
+        if (completion.moved()) {
+            OrderTable table = state.getOrders();
+            table.storeMark(table.getMark(step.device())
+                    .withApprovedMove(
+                            order.approver() == null ? null : new SwitchMark.ApprovedMove(order.id(), step.action())));
+        }
+        while (nextIndex < steps.size() && steps.get(nextIndex).completion() != null) {
+            nextIndex++;
+        }
+    }
+
+    /** Keeps the first of several causes, so that a chattering contact emits one event. */
+    private void interruptStep(int index, OrderStep.Interruption interruption) {
+        if (!steps.get(index).hasUnresolvedInterruption()) {
+            setStep(index, steps.get(index).withInterruption(interruption));
+        }
+    }
+
+    /** Does nothing without a {@code user}: an auto-reclose does not continue an order. */
+    private void resolveStep(int index, @Nullable String user) {
+        if (user != null && steps.get(index).hasUnresolvedInterruption()) {
+            setStep(index, steps.get(index).markResolved(user));
+        }
+    }
+
+    private void setStep(int index, OrderStep step) {
+        if (!isChanged) {
+            steps = new ArrayList<>(steps);
+            isChanged = true;
+        }
+        steps.set(index, step);
+    }
+
+    private int findFirstPending(IntList indices) {
+        int doneCount = countDone(indices);
+        return doneCount == indices.size() ? NONE : indices.getInt(doneCount);
+    }
+
+    private int findLastDone(IntList indices) {
+        int doneCount = countDone(indices);
+        return doneCount == 0 ? NONE : indices.getInt(doneCount - 1);
+    }
+
+    /** The steps on one device complete in their sequence. */
+    private int countDone(IntList indices) {
+        int count = 0;
+        while (count < indices.size() && steps.get(indices.getInt(count)).completion() != null) {
+            count++;
+        }
+        return count;
+    }
+}

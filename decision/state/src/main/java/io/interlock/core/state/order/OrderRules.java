@@ -1,0 +1,194 @@
+package io.interlock.core.state.order;
+
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.SwitchingOrder;
+import io.interlock.core.api.User;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.supervision.OpenSwitches;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The queries about one order that decisions, the application of entries and readers share. None changes the state. */
+public final class OrderRules {
+    private OrderRules() {}
+
+    /** Returns the index of the first pending step whose device is not at rest in its target position, or the step count. */
+    public static int findNextStep(InterlockState state, SwitchingOrder order) {
+        int index = order.completedStepCount();
+        while (index < order.stepCount() && isDone(state, order.steps().get(index))) {
+            index++;
+        }
+        return index;
+    }
+
+    /** Returns the step that a permit for the order {@code orderId} is for, or null without an order. */
+    public static Permit.@Nullable Step findPermitStep(InterlockState state, @Nullable String orderId) {
+        return orderId == null
+                ? null
+                : new Permit.Step(orderId, findNextStep(state, state.getOrders().getActiveOrder(orderId)) + 1);
+    }
+
+    /** Returns the outstanding permits that name {@code order}. */
+    public static List<Permit> listOutstandingPermits(InterlockState state, SwitchingOrder order) {
+        return order.steps().stream()
+                .limit(order.completedStepCount() + 1L)
+                .mapToInt(step -> findSwitch(state, step.device()))
+                .filter(device -> device != IdIndex.ABSENT)
+                .distinct()
+                .boxed()
+                .flatMap(device -> state.getTopology().getOutstanding(device).stream())
+                .map(outstanding -> Objects.requireNonNull(state.findOutstandingPermit(outstanding.permitId())))
+                .filter(permit -> permit.orderStep() != null
+                        && permit.orderStep().orderId().equals(order.id()))
+                .toList();
+    }
+
+    static boolean isDone(InterlockState state, OrderStep step) {
+        if (step.completion() != null) {
+            return true;
+        }
+        int device = findSwitch(state, step.device());
+        return device != IdIndex.ABSENT
+                && state.getTopology().getReading(device)
+                        == (step.action() == Action.CLOSE ? Reading.CLOSED : Reading.OPEN)
+                && state.getTopology().getOutstanding(device).isEmpty();
+    }
+
+    /** Returns the completion of the pending {@code step}, whose device is in its target position at {@code wallTimeMs}. */
+    static OrderStep.Completion createCompletion(
+            InterlockState state, SwitchingOrder order, OrderStep step, long wallTimeMs) {
+        Movement movement = state.findLastMovement(findSwitch(state, step.device()));
+        return movement != null && movement.networkVersion() > order.startVersion()
+                ? new OrderStep.Completion(movement.wallTimeMs(), true, movement.user(), false)
+                : new OrderStep.Completion(wallTimeMs, false, null, false);
+    }
+
+    /** Returns a sentence on why no order may close {@code device}, or null if one may. */
+    public static @Nullable String findCloseObstacle(InterlockState state, int device) {
+        OpenSwitch opening = state.findOpenSwitch(device);
+        if (opening == null) {
+            return null;
+        }
+        OpenSwitch.Withdrawal withdrawal = opening.withdrawal();
+        if (withdrawal == null && !opening.isUnreleasedTrip()) {
+            return null;
+        }
+        String name = state.getModel().describePoint(device);
+        return (withdrawal != null
+                        ? describeWithdrawal(name, withdrawal)
+                        : "The " + name + " has tripped, and nobody has released it.")
+                + " An order closes it only after a release.";
+    }
+
+    static String describeWithdrawal(String deviceName, OpenSwitch.Withdrawal withdrawal) {
+        return "The release of %s was withdrawn by %s (%s)."
+                .formatted(deviceName, withdrawal.user(), withdrawal.justification());
+    }
+
+    /**
+     * Returns a sentence on why the approval of the active {@code order} no longer counts, or null. The approver needs
+     * authority for all steps before the start, and then for the next one.
+     */
+    public static @Nullable String findApprovalDefect(InterlockState state, SwitchingOrder order) {
+        User approver = order.approver() == null ? null : state.findUser(order.approver());
+        if (approver == null) {
+            return null;
+        }
+        Stream<OrderStep> steps = order.operator() == null
+                ? order.steps().stream()
+                : order.steps().stream().skip(findNextStep(state, order)).limit(1);
+        GridModel model = state.getModel();
+        if (steps.mapToInt(step -> findSwitch(state, step.device()))
+                .allMatch(device -> device == IdIndex.ABSENT
+                        || approver.hasAuthority(model.getSwitch(device).station()))) {
+            return null;
+        }
+        return "Its approver '%s' %s, so another operator must approve it."
+                .formatted(
+                        approver.name(),
+                        approver.disabled() ? "is disabled" : "no longer has authority for every step");
+    }
+
+    /** Returns the id of the approved order whose movements are all that {@code steps} undo in the end, or null. */
+    public static @Nullable String findReversedOrder(OrderTable orders, List<OrderStep> steps) {
+        Map<String, Action> firstActions = new HashMap<>();
+        Map<String, Action> lastActions = new HashMap<>();
+        for (OrderStep step : steps) {
+            firstActions.putIfAbsent(step.device(), step.action());
+            lastActions.put(step.device(), step.action());
+        }
+        Set<String> orderIds = new HashSet<>();
+        for (Map.Entry<String, Action> first : firstActions.entrySet()) {
+            if (first.getValue() == lastActions.get(first.getKey())) {
+                SwitchMark.ApprovedMove move = orders.getMark(first.getKey()).approvedMove();
+                if (move == null || move.action() == first.getValue()) {
+                    return null;
+                }
+                orderIds.add(move.orderId());
+            }
+        }
+        return orderIds.size() == 1 ? orderIds.iterator().next() : null;
+    }
+
+    /**
+     * Returns {@code order} with an interruption on each completed step whose device has since left its position. Only an
+     * order in progress records that by itself.
+     */
+    public static SwitchingOrder markDepartures(InterlockState state, SwitchingOrder order) {
+        List<OrderStep> steps = new ArrayList<>(order.steps());
+        Set<String> seenDevices = new HashSet<>();
+        for (int index = steps.size() - 1; index >= 0; index--) {
+            OrderStep step = steps.get(index);
+            int device = findSwitch(state, step.device());
+            if (step.completion() == null || !seenDevices.add(step.device()) || device == IdIndex.ABSENT) {
+                continue;
+            }
+            Movement movement = state.findLastMovement(device);
+            if (movement != null
+                    && movement.action() != step.action()
+                    && movement.networkVersion() > order.startVersion()
+                    && (step.interruption() == null || step.interruption().wallTimeMs() < movement.wallTimeMs())) {
+                steps.set(index, step.withInterruption(describeDeparture(state, movement)));
+            }
+        }
+        return order.withSteps(List.copyOf(steps), order.completedStepCount());
+    }
+
+    static OrderStep.Interruption describeDeparture(InterlockState state, Movement movement) {
+        String name = state.getModel().describePoint(findSwitch(state, movement.device()));
+        String message = isTrip(state, movement)
+                ? "The " + name + " tripped."
+                : "The %s was %s again %s."
+                        .formatted(
+                                name,
+                                movement.action() == Action.OPEN ? "opened" : "closed",
+                                movement.user() == null ? "without a permit" : "by " + movement.user());
+        return new OrderStep.Interruption(movement.wallTimeMs(), message, null);
+    }
+
+    static boolean isTrip(InterlockState state, Movement movement) {
+        SwitchKind kind = state.getModel().getSwitchKind(findSwitch(state, movement.device()));
+        return OpenSwitches.isTrip(kind, movement);
+    }
+
+    /** A model update may have removed the switch {@code id}, or given its id to a sensor. */
+    static int findSwitch(InterlockState state, String id) {
+        int point = state.getModel().getPoints().findIndex(id);
+        return point != IdIndex.ABSENT && state.getModel().isSwitch(point) ? point : IdIndex.ABSENT;
+    }
+}

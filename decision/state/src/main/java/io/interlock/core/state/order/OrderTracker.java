@@ -1,0 +1,237 @@
+package io.interlock.core.state.order;
+
+import io.interlock.core.api.Event;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Receipt;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.StationLink;
+import io.interlock.core.api.SwitchRelease;
+import io.interlock.core.api.SwitchingOrder;
+import io.interlock.core.api.SwitchingOrder.State;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.table.PermitTable;
+import io.interlock.core.state.table.Transaction;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Applies what one entry has done to the orders that it concerns, which it finds by device. It visits no other order. */
+public final class OrderTracker {
+    private static final int MAX_STORED_JUSTIFICATION_LENGTH = 100;
+
+    /** Each event lists the remaining prerequisites, so one for each of n prerequisites would archive O(n^2) ids. */
+    private static final int MAX_PREREQUISITES_PER_EVENT = 10;
+
+    private final InterlockState state;
+    private final OrderTable table;
+    private final PermitTable permits;
+    private final Transaction transaction;
+    private final SequencedMap<String, OrderProgress> progressById = new LinkedHashMap<>();
+    /** The orders of which this entry has completed a prerequisite. */
+    private final Set<String> releasedIds = new LinkedHashSet<>();
+
+    public OrderTracker(InterlockState state, PermitTable permits, Transaction transaction) {
+        this.state = state;
+        this.permits = permits;
+        this.transaction = transaction;
+        table = state.getOrders();
+    }
+
+    /** Must precede a command of the order {@code orderId}, whose decision has counted the steps that are in position. */
+    public void completeStepsInPosition(String orderId) {
+        getProgress(orderId);
+        finishOrders();
+    }
+
+    /** Must follow all other changes of the entry. {@code receipt} is null unless the entry answers a request. */
+    public void applyTransaction(@Nullable Receipt receipt, boolean isModelChanged) {
+        if (!table.isAtEventLevel()) {
+            OrderMigration.migrateTable(table, transaction);
+            table.getStartedIds().forEach(this::getProgress);
+        }
+        if (receipt != null) {
+            Request request = receipt.submission().request();
+            if (receipt.reply() instanceof SwitchingOrder reply) {
+                applyReply(reply, receipt.submission().user(), request);
+            } else if (receipt.reply() instanceof SwitchRelease release
+                    && request instanceof Request.ReleaseSwitches releaseRequest) {
+                applyRelease(release, releaseRequest.justification());
+            }
+        }
+        transaction.getMovements().forEach(this::applyMovement);
+        if (isModelChanged) {
+            table.getMarks().stream()
+                    .filter(mark -> OrderRules.findSwitch(state, mark.device()) == IdIndex.ABSENT)
+                    .forEach(mark -> table.storeMark(new SwitchMark(mark.device(), null, null)));
+        }
+        if (!table.getStartedIds().isEmpty()) {
+            transaction.getEvents().forEach(this::applyEvent);
+            transaction.getReportedChanges().forEach(change -> visitPoint(change.point()));
+        }
+        finishOrders();
+    }
+
+    /** Only the reply to a creation has steps. */
+    private void applyReply(SwitchingOrder reply, String user, Request request) {
+        SwitchingOrder previous = Objects.requireNonNullElse(table.findActiveOrder(reply.id()), reply);
+        SwitchingOrder order = reply.withSteps(previous.steps(), previous.completedStepCount());
+        if (request instanceof Request.OrderRequest.ResumeOrder) {
+            getProgress(order.id()).resolveAllSteps(user);
+            return;
+        }
+        publishOrder(previous, order);
+        if (order.state() == State.IN_PROGRESS) {
+            getProgress(order.id());
+        }
+    }
+
+    private void applyRelease(SwitchRelease release, String justification) {
+        OpenSwitch.Withdrawal withdrawal = release.withdrawn()
+                ? new OpenSwitch.Withdrawal(release.user(), abbreviateJustification(justification))
+                : null;
+        for (String device : release.devices()) {
+            table.storeMark(table.getMark(device).withWithdrawal(withdrawal));
+            String name = state.getModel().describePoint(OrderRules.findSwitch(state, device));
+            String message = withdrawal == null ? null : OrderRules.describeWithdrawal(name, withdrawal);
+            table.getStepIndices(device)
+                    .forEach((id, indices) -> getProgress(id).applyRelease(release.user(), message, indices));
+        }
+    }
+
+    private static String abbreviateJustification(String text) {
+        return text.codePointCount(0, text.length()) <= MAX_STORED_JUSTIFICATION_LENGTH
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, MAX_STORED_JUSTIFICATION_LENGTH)) + "...";
+    }
+
+    private void applyMovement(Movement movement) {
+        SwitchMark mark = table.getMark(movement.device());
+        if (mark.withdrawal() != null) {
+            table.storeMark(mark.withWithdrawal(null));
+        }
+        table.getStepIndices(movement.device())
+                .forEach((id, indices) -> getProgress(id).applyMovement(movement, indices));
+    }
+
+    /** The end of a permit, or a station's return, can leave a device at rest in the position of a next step. */
+    private void applyEvent(Event event) {
+        if (event.resource() instanceof Permit permit) {
+            Permit.Step step = permit.orderStep();
+            if (step != null
+                    && permit.state() == PermitState.DISPATCHED
+                    && table.getStartedIds().contains(step.orderId())) {
+                getProgress(step.orderId()).applyDispatch(step.number() - 1, permit.id());
+            } else if (!permit.state().isOutstanding()) {
+                visitDevice(permit.device());
+            }
+        } else if (event.resource() instanceof StationLink link && link.status() == StationLink.Status.FRESH) {
+            GridModel model = state.getModel();
+            int station = model.getStations().findIndex(link.station());
+            if (station != IdIndex.ABSENT) {
+                model.getStationPoints(station).forEach(this::visitPoint);
+            }
+        }
+    }
+
+    private void visitPoint(int point) {
+        if (state.getModel().isSwitch(point)) {
+            visitDevice(state.getModel().getPoints().getId(point));
+        }
+    }
+
+    private void visitDevice(String device) {
+        table.getStepIndices(device).keySet().forEach(this::getProgress);
+    }
+
+    private OrderProgress getProgress(String id) {
+        return progressById.computeIfAbsent(
+                id, absent -> new OrderProgress(state, table.getActiveOrder(id), transaction.getWallTimeMs()));
+    }
+
+    private void finishOrders() {
+        while (!progressById.isEmpty()) {
+            Map.Entry<String, OrderProgress> entry = progressById.pollFirstEntry();
+            SwitchingOrder previous = table.getActiveOrder(entry.getKey());
+            SwitchingOrder order = entry.getValue().finishOrder();
+            if (order == null) {
+                continue;
+            }
+            // A step done out of turn emits no event: a chattering contact would fill the archive.
+            if (order.withoutSteps().equals(previous.withoutSteps())) {
+                table.storeOrder(order);
+            } else {
+                publishOrder(previous, order);
+            }
+        }
+        releasedIds.forEach(this::removeCompletedPrerequisites);
+        releasedIds.clear();
+    }
+
+    private void publishOrder(SwitchingOrder previous, SwitchingOrder order) {
+        Set<String> dependentIds = table.getDependentIds(order.id());
+        table.publishOrder(order, transaction);
+        if (order.state() == State.COMPLETED) {
+            releasedIds.addAll(dependentIds);
+        } else if (order.state() == State.CANCELLED) {
+            cancelDependents(order, dependentIds);
+        }
+        if (previous.state() != State.IN_PROGRESS) {
+            return;
+        }
+        if (order.state() == State.CANCELLED) {
+            cancelPermits(order, "was cancelled by " + order.cancelledBy() + ".");
+        } else if (order.stopReason() != null) {
+            cancelPermits(order, "has stopped. " + order.stopReason());
+        } else if (!Objects.equals(order.operator(), previous.operator())) {
+            cancelPermits(order, "has passed to " + order.operator() + ".");
+        }
+    }
+
+    private void removeCompletedPrerequisites(String id) {
+        SwitchingOrder order = table.getActiveOrder(id);
+        List<String> remainingIds = order.waitsFor().stream()
+                .filter(other -> table.findActiveOrder(other) != null)
+                .toList();
+        if (remainingIds.size() <= MAX_PREREQUISITES_PER_EVENT) {
+            table.publishOrder(order.withPrerequisites(remainingIds), transaction);
+        } else {
+            table.storeOrder(order.withPrerequisites(remainingIds));
+        }
+    }
+
+    private void cancelDependents(SwitchingOrder cancelled, Set<String> dependentIds) {
+        String reason = "It waited for order " + cancelled.id() + ", which was cancelled.";
+        Deque<String> pendingIds = new ArrayDeque<>(dependentIds);
+        while (!pendingIds.isEmpty()) {
+            SwitchingOrder order = table.findActiveOrder(pendingIds.removeFirst());
+            if (order != null) {
+                pendingIds.addAll(table.getDependentIds(order.id()));
+                table.publishOrder(order.markCancelled(cancelled.cancelledBy(), reason), transaction);
+            }
+        }
+    }
+
+    /** Cancels the ISSUED permits of {@code order}, so that no dispatch needs to know about orders. */
+    private void cancelPermits(SwitchingOrder order, String predicate) {
+        for (Permit permit : OrderRules.listOutstandingPermits(state, order)) {
+            if (permit.state() == PermitState.ISSUED) {
+                permits.applyPermit(
+                        permit.withState(PermitState.CANCELLED, "Its order " + order.id() + " " + predicate),
+                        transaction);
+                visitDevice(permit.device());
+            }
+        }
+    }
+}
