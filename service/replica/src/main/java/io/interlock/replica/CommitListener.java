@@ -2,7 +2,7 @@ package io.interlock.replica;
 
 import io.interlock.core.state.Effects;
 
-/** Observes the committed log, in order. It runs on the state thread, so it must only enqueue work. */
+/** Observes the committed log, in order. It runs on the thread of the committed state. */
 public interface CommitListener {
     /** Reports the entry that created {@code networkVersion}. */
     void onCommit(long networkVersion, Effects effects);

@@ -16,7 +16,9 @@ import java.util.random.RandomGenerator;
 /**
  * The threads and devices of one replica, real or simulated.
  *
- * @param stateLoop owns the state; it must be the application loop of {@code log}
+ * @param stateLoop orders and decides; it must be the application loop of {@code log}
+ * @param gatewayLoop owns the sockets of the gateways
+ * @param committedExecutor applies committed entries, and copies and queries their state
  * @param encoderExecutor encodes the leader's entries and responses; it must run its tasks in order, one at a time
  * @param backgroundExecutor archives, encodes snapshots and compiles models
  * @param queryExecutor runs the users' heavy queries
@@ -27,6 +29,8 @@ import java.util.random.RandomGenerator;
  */
 public record ReplicaEnvironment(
         EventLoop stateLoop,
+        EventLoop gatewayLoop,
+        Executor committedExecutor,
         Executor encoderExecutor,
         Executor backgroundExecutor,
         Executor queryExecutor,

@@ -9,7 +9,7 @@ import java.util.TreeMap;
  * Upper bounds on the log time of recent terms, from which a new leader starts its clock.
  *
  * <p>A leader reads its clock after a probe was sent. Its log time is therefore at most the reported value plus the
- * time since that send (Cristian's round-trip argument), plus rounding and drift.
+ * time since that send (Cristian's round-trip argument), plus rounding and drift. Thread-safe.
  */
 public final class LogTimeBounds {
     /** Exceeds the lifetime of a permit. */
@@ -36,7 +36,7 @@ public final class LogTimeBounds {
     }
 
     /** Records that the leader of {@code term} read {@code logTimeMs} at or after the local {@code probeSentNs}. */
-    public void addSample(long term, long logTimeMs, long probeSentNs) {
+    public synchronized void addSample(long term, long logTimeMs, long probeSentNs) {
         sampleByTerm.merge(term, new Sample(logTimeMs, probeSentNs), LogTimeBounds::selectTighterSample);
         if (sampleByTerm.size() > MAX_TERM_COUNT) {
             sampleByTerm.pollFirstEntry();
@@ -44,13 +44,13 @@ public final class LogTimeBounds {
     }
 
     /** Returns an upper bound on the current log time of {@code term}, if a sample of that term exists. */
-    public OptionalLong getUpperBoundMs(long term, long nowNs) {
+    public synchronized OptionalLong getUpperBoundMs(long term, long nowNs) {
         Sample sample = sampleByTerm.get(term);
         return sample == null ? OptionalLong.empty() : OptionalLong.of(sample.getUpperBoundMs(nowNs));
     }
 
     /** Returns the highest term that has a sample, or 0. */
-    public long getLatestTerm() {
+    public synchronized long getLatestTerm() {
         return sampleByTerm.isEmpty() ? 0 : sampleByTerm.lastKey();
     }
 

@@ -1,8 +1,9 @@
 package io.interlock.replica.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.archive.ArchiveEntry;
 import io.interlock.archive.History;
-import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
@@ -21,11 +22,17 @@ import io.interlock.replica.clock.LogTimeLowerBound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The state after all committed entries, with the archive that belongs to it. Used on the state thread. */
-public final class CommittedState {
+/**
+ * The state after all committed entries, with the archive that belongs to it. It has its own thread, so that applying
+ * entries, queries and copies never delay a decision. Entries, listeners and the tasks of {@link #execute} run there, in
+ * order. Any thread may call the methods, unless they say otherwise.
+ */
+public final class CommittedState implements Executor {
     /** Keeps the copy of the state out of the backlog that an activation causes. */
     private static final long MODEL_SNAPSHOT_DELAY_MS = 1_000;
 
@@ -37,32 +44,68 @@ public final class CommittedState {
     private final List<CommitListener> listeners = new ArrayList<>();
 
     private final List<Consumer<EncodedEntry>> entryListeners = new ArrayList<>();
+    private final List<Runnable> payloadListeners = new ArrayList<>();
+    private final TaskBacklog backlog;
+    private final AtomicReference<StateSummary> summary;
     private final LogTimeLowerBound logTimeBound = new LogTimeLowerBound();
     private InterlockState state;
     private long archivedVersion;
     private long snapshotDueLogTimeMs = Long.MAX_VALUE;
     private List<RestorePoint> restores = new ArrayList<>();
-    private volatile UserDirectory publishedUsers;
-    private volatile @Nullable GridModel publishedModel;
-    private volatile int publishedFormatLevel = FormatLevel.OLDEST;
+    private volatile StateSummary appliedSummary;
+    private volatile boolean isSnapshotRequested;
 
     public CommittedState(ReplicaEnvironment environment, PreloadedState preloaded) {
         this.preloaded = preloaded;
         this.environment = environment;
         models = environment.models();
         state = new InterlockState(models);
-        publishedUsers = state.getUserDirectory();
+        appliedSummary = StateSummary.of(state);
+        summary = new AtomicReference<>(appliedSummary);
+        backlog = new TaskBacklog(
+                environment.committedExecutor(),
+                error -> environment.fatalErrorHandler().accept("cannot apply the committed log", error));
         archiveWriter = new ArchiveWriter(environment.archive(), environment.history());
         unwrittenRecords = new RecordOverlay(archiveWriter);
     }
 
+    /** Returns the state, which only listeners and the tasks of {@link #execute} may use. */
     public InterlockState getState() {
         return state;
     }
 
-    /** Returns a lower bound on what the clock of the last committed term now reads, or 0. */
+    /** Runs {@code task} on a state with every entry that was added before. It must not throw. */
+    @Override
+    public void execute(Runnable task) {
+        backlog.addTask(task, 0);
+    }
+
+    /** Blocks until every entry that was added is applied. */
+    public void awaitEntries() {
+        backlog.runAndWait(() -> {});
+    }
+
+    /** Blocks until it has a copy with every entry that was added. */
+    public InterlockState copyState() {
+        CompletableFuture<InterlockState> copy = new CompletableFuture<>();
+        backlog.runAndWait(() -> copy.complete(state.copy()));
+        return copy.join();
+    }
+
+    /** Describes the newest committed version that is known. On a leader, it may not be applied yet. */
+    public StateSummary getSummary() {
+        return requireNonNull(summary.get());
+    }
+
+    /** Describes the version up to which {@link #getRecords} is complete. */
+    public StateSummary getAppliedSummary() {
+        return appliedSummary;
+    }
+
+    /** Returns a lower bound on what the clock of the last committed term now reads, or 0. Call {@link #awaitEntries} first. */
     public long getProvenLogTimeMs() {
-        return logTimeBound.getTimeMs(state.getTerm(), environment.stateLoop().getMonotonicTimeNs());
+        return logTimeBound.getTimeMs(
+                appliedSummary.term(), environment.stateLoop().getMonotonicTimeNs());
     }
 
     public ModelCache getModels() {
@@ -73,7 +116,7 @@ public final class CommittedState {
         return archiveWriter;
     }
 
-    /** Returns a lookup that covers every committed entry. */
+    /** Returns a lookup that covers every applied entry. */
     public RecordLookup getRecords() {
         return unwrittenRecords;
     }
@@ -87,23 +130,38 @@ public final class CommittedState {
         listeners.add(listener);
     }
 
-    /** Returns the committed format level. Thread-safe. */
+    /** Returns the committed format level. */
     public int getPublishedFormatLevel() {
-        return publishedFormatLevel;
+        return getSummary().formatLevel();
     }
 
-    /** Returns the committed users. Thread-safe. */
+    /** Returns the committed users. */
     public UserDirectory getPublishedUsers() {
-        return publishedUsers;
+        return getSummary().users();
     }
 
-    /** Returns the active model, or null before the first snapshot is installed. Thread-safe. */
+    /** Returns the active model, or null before the first snapshot is installed. */
     public @Nullable GridModel getPublishedModel() {
-        return publishedModel;
+        return getSummary().model();
     }
 
-    /** Applies one payload that was committed with {@code appendTerm}. */
-    public void applyBatch(List<EncodedEntry> entries, long appendTerm) {
+    /** Adds a {@code listener} that runs after the last entry of each payload. */
+    public void addPayloadListener(Runnable listener) {
+        payloadListeners.add(listener);
+    }
+
+    /** Adds a payload that was committed with {@code appendTerm}. Blocks only if the backlog is too long. */
+    public void addPayload(byte[] payload, long appendTerm) {
+        backlog.addTask(() -> applyBatch(EncodedEntry.decodeBatch(payload), appendTerm), payload.length);
+    }
+
+    /** As {@link #addPayload}, for the leader, which knows the {@code result} of its entries and publishes it at once. */
+    public void addOwnEntries(List<EncodedEntry> entries, int payloadBytes, StateSummary result) {
+        publishSummary(result);
+        backlog.addTask(() -> applyBatch(entries, result.term()), payloadBytes);
+    }
+
+    private void applyBatch(List<EncodedEntry> entries, long appendTerm) {
         for (EncodedEntry encoded : entries) {
             if (encoded.entry().content() instanceof EntryContent.Restore restore) {
                 restores.add(
@@ -114,6 +172,9 @@ public final class CommittedState {
         for (EncodedEntry encoded : entries) {
             applyEntry(encoded, appendTerm);
         }
+        appliedSummary = StateSummary.of(state);
+        publishSummary(appliedSummary);
+        payloadListeners.forEach(Runnable::run);
     }
 
     private void applyEntry(EncodedEntry encoded, long appendTerm) {
@@ -134,21 +195,31 @@ public final class CommittedState {
         if (effects.modelChanged() || encoded.entry().content() instanceof EntryContent.Setups) {
             snapshotDueLogTimeMs = state.getLogTimeMs() + MODEL_SNAPSHOT_DELAY_MS;
         }
+        if (state.getLogTimeMs() >= snapshotDueLogTimeMs) {
+            snapshotDueLogTimeMs = Long.MAX_VALUE;
+            isSnapshotRequested = true;
+        }
         if (effects.proposedModel() != null) {
             environment.backgroundExecutor().execute(state.createModelPreparation());
         }
-        publishHandles();
         entryListeners.forEach(listener -> listener.accept(encoded));
         listeners.forEach(listener -> listener.onCommit(version, effects));
     }
 
     /** Returns true after a change of the model or of station setups, whose replay would delay a restart. */
     public boolean isSnapshotRequested() {
-        return state.getLogTimeMs() >= snapshotDueLogTimeMs;
+        return isSnapshotRequested;
     }
 
     /** Encodes the state in the background, and makes the archive durable so that the log may be compacted. */
     public CompletableFuture<byte[]> takeSnapshot() {
+        isSnapshotRequested = false;
+        return CompletableFuture.completedFuture(null).thenComposeAsync(ignored -> captureSnapshot(), this);
+    }
+
+    /** As {@link #takeSnapshot}, for a task of {@link #execute}, and of exactly the version that this task sees. */
+    public CompletableFuture<byte[]> captureSnapshot() {
+        isSnapshotRequested = false;
         snapshotDueLogTimeMs = Long.MAX_VALUE;
         InterlockState copy = state.copy();
         long copyArchivedVersion = archivedVersion;
@@ -166,6 +237,7 @@ public final class CommittedState {
 
     /** Replaces the state, once {@code copier} has completed the archive up to the snapshot. */
     public CompletableFuture<Void> installSnapshot(byte[] bytes, ArchiveCopier copier) {
+        awaitEntries();
         ReplicaSnapshot snapshot = BinaryCodec.decode(bytes, ReplicaSnapshot.class);
         snapshot.restores().forEach(archiveWriter::removeReplacedEntries);
         return copier.copyArchive(snapshot.archivedVersion())
@@ -175,10 +247,11 @@ public final class CommittedState {
                             state = restored;
                             archivedVersion = snapshot.archivedVersion();
                             restores = new ArrayList<>(snapshot.restores());
-                            publishHandles();
+                            appliedSummary = StateSummary.of(restored);
+                            summary.set(appliedSummary);
                             listeners.forEach(listener -> listener.onSnapshotInstalled(restored.getVersion()));
                         },
-                        environment.stateLoop());
+                        this);
     }
 
     private InterlockState loadSnapshot(ReplicaSnapshot snapshot) {
@@ -189,10 +262,8 @@ public final class CommittedState {
         return restored;
     }
 
-    private void publishHandles() {
-        publishedUsers = state.getUserDirectory();
-        publishedModel = state.getModel();
-        publishedFormatLevel = state.getFormatLevel();
+    private void publishSummary(StateSummary candidate) {
+        summary.accumulateAndGet(candidate, (current, next) -> next.version() > current.version() ? next : current);
     }
 
     private void syncStores() {

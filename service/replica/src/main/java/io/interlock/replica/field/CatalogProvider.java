@@ -1,14 +1,15 @@
 package io.interlock.replica.field;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.GridSettings;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
 import io.interlock.protocol.gateway.ReplicaToGateway.SensorThreshold;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
+import io.interlock.replica.commit.StateSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,20 +21,20 @@ final class CatalogProvider {
     private final double liveVoltagePercent;
     private byte[] frame = {};
 
-    CatalogProvider(InterlockState state, GridSettings initialSettings) {
-        this.modelHash = state.getEncodedModel().hash();
-        this.model = state.getModel();
+    CatalogProvider(StateSummary state, GridSettings initialSettings) {
+        this.modelHash = state.modelHash();
+        this.model = requireNonNull(state.model());
         this.liveVoltagePercent =
-                requireNonNullElse(state.findSettings(), initialSettings).liveVoltagePercent();
+                requireNonNullElse(state.settings(), initialSettings).liveVoltagePercent();
     }
 
     String getCatalogId() {
         return modelHash + "@" + liveVoltagePercent;
     }
 
-    boolean describesState(InterlockState state) {
-        GridSettings settings = state.findSettings();
-        return modelHash.equals(state.getEncodedModel().hash())
+    boolean describesState(StateSummary state) {
+        GridSettings settings = state.settings();
+        return modelHash.equals(state.modelHash())
                 && (settings == null || settings.liveVoltagePercent() == liveVoltagePercent);
     }
 

@@ -1,12 +1,15 @@
 package io.interlock.replica.field;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.Alarm;
+import io.interlock.core.api.Event;
+import io.interlock.core.api.Permit;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.SwitchKind;
 import io.interlock.core.state.Effects;
-import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.telemetry.FieldCommand;
@@ -18,15 +21,17 @@ import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
 import io.interlock.protocol.gateway.ReplicaToGateway;
-import io.interlock.replica.CommitListener;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.ReplicaContext;
+import io.interlock.replica.commit.StateSummary;
 import io.interlock.replica.sequencer.Sequencer;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.EventLoop;
 import io.interlock.transport.Framing;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +41,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Accepts gateways on every replica, so that a new leader can use their connections at once. */
-public final class GatewayEndpoint implements CommitListener {
+public final class GatewayEndpoint {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayEndpoint.class);
     private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final long RESEND_INTERVAL_NS = SECONDS.toNanos(3);
@@ -53,6 +58,9 @@ public final class GatewayEndpoint implements CommitListener {
 
     private final ReplicaContext context;
     private final Map<String, GatewaySession> sessionByGateway = new TreeMap<>();
+
+    /** On the leader, the committed commands without a result, by permit id and in the order of their dispatch. */
+    private final Map<String, ReplicaToGateway.DeliverCommand> unresolvedCommands = new LinkedHashMap<>();
 
     private @Nullable Leadership leadership;
     private @Nullable CatalogProvider cachedCatalog;
@@ -79,17 +87,24 @@ public final class GatewayEndpoint implements CommitListener {
     /** Binds the gateway address, and returns the tasks to cancel at shutdown. */
     public List<Cancellable> start() {
         EventLoop loop = context.getLoop();
+        EventLoop gatewayLoop = context.environment().gatewayLoop();
         Framing framing = Framing.ofLengthPrefix(ReplicaToGateway.MAX_FRAME_BYTES);
         return List.of(
                 context.environment()
                         .network()
                         .listen(
-                                loop,
+                                gatewayLoop,
                                 context.settings().gatewayAddress(),
                                 framing,
-                                () -> new GatewaySession(this, loop)),
+                                () -> new GatewayConnection(this, gatewayLoop, loop)),
                 loop.schedulePeriodically(HEARTBEAT_INTERVAL_NS, this::checkSessions),
                 loop.schedulePeriodically(RESEND_INTERVAL_NS, () -> resendCommands(sessionByGateway.values())));
+    }
+
+    /** Follows the commits of {@code sequencer}, which must not have decided a request yet. */
+    public void followSequencer(Sequencer sequencer) {
+        sequencer.getSpeculativeState().getUnresolvedCommands().forEach(this::addCommand);
+        sequencer.setCommitListener(this::handleCommit);
     }
 
     /** Announces the leader. An entry of its term must be committed. */
@@ -118,20 +133,29 @@ public final class GatewayEndpoint implements CommitListener {
 
     public void stopLeading() {
         leadership = null;
+        unresolvedCommands.clear();
         sessionByGateway.values().forEach(GatewaySession::discardUncommittedBatches);
     }
 
-    @Override
-    public void onCommit(long networkVersion, Effects effects) {
+    private void handleCommit(Effects effects) {
+        List<ReplicaToGateway.DeliverCommand> commands = new ArrayList<>(0);
+        effects.fieldCommands().forEach(command -> commands.add(addCommand(command)));
+        for (Event event : effects.events()) {
+            if (event.resource() instanceof Permit permit && !permit.state().isOutstanding()) {
+                unresolvedCommands.remove(permit.id());
+            }
+        }
         if (leadership == null) {
             return;
         }
         if (effects.modelChanged()
-                || !leadership.catalog().describesState(context.committed().getState())) {
+                || !leadership.catalog().describesState(context.committed().getSummary())) {
             leadership = leadership.withCatalog(getCurrentCatalog());
             sessionByGateway.values().forEach(this::sendHeartbeat);
         }
-        sendCommands(effects.fieldCommands(), sessionByGateway.values());
+        if (!commands.isEmpty()) {
+            GatewaySession.broadcastMessages(sessionByGateway.values(), commands);
+        }
         leadership.proxyRequests().reportCommittedEvents(effects.events());
         if (effects.receipt() != null
                 && effects.receipt().reply() instanceof Alarm alarm
@@ -143,14 +167,13 @@ public final class GatewayEndpoint implements CommitListener {
     }
 
     /** Encodes the catalog during the replay, because restarted gateways can report nothing before they have it. */
-    @Override
-    public void onSnapshotInstalled(long networkVersion) {
-        if (context.committed().getState().isBootstrapped()) {
+    public void prepareCatalog() {
+        if (context.committed().getSummary().model() != null) {
             context.environment().backgroundExecutor().execute(getCurrentCatalog()::encodeCatalog);
         }
     }
 
-    /** Returns the format level at which gateways may send: what the cluster can log. */
+    /** Returns the format level at which gateways may send: what the cluster can log. Thread-safe. */
     int getFormatLevel() {
         return context.committed().getPublishedFormatLevel();
     }
@@ -205,7 +228,7 @@ public final class GatewayEndpoint implements CommitListener {
     }
 
     private CatalogProvider getCurrentCatalog() {
-        InterlockState state = context.committed().getState();
+        StateSummary state = context.committed().getSummary();
         if (cachedCatalog == null || !cachedCatalog.describesState(state)) {
             cachedCatalog = new CatalogProvider(state, context.settings().initialSettings());
         }
@@ -215,7 +238,8 @@ public final class GatewayEndpoint implements CommitListener {
     private void handleBatch(Leadership leader, GatewaySession session, ReportBatch batch, int frameBytes) {
         if (batch.term() != leader.sequencer().getClock().term()
                 || !batch.catalogId().equals(leader.catalog().getCatalogId())
-                || !leader.catalog().describesState(leader.sequencer().getSpeculativeState())) {
+                || !leader.catalog()
+                        .describesState(StateSummary.of(leader.sequencer().getSpeculativeState()))) {
             return;
         }
         List<StationReport> reports = leader.streams().selectReports(session.getGatewayId(), batch);
@@ -251,9 +275,11 @@ public final class GatewayEndpoint implements CommitListener {
     }
 
     private void sendActiveAlarms(GatewaySession session) {
-        session.sendMessage(new ReplicaToGateway.ActiveAlarms(
-                session.getAlarmReportId(),
-                GatewayAlarmReports.listAlarms(context.committed().getState(), session.getGatewayId())));
+        long reportId = session.getAlarmReportId();
+        context.committed()
+                .execute(() -> session.sendMessage(new ReplicaToGateway.ActiveAlarms(
+                        reportId,
+                        GatewayAlarmReports.listAlarms(context.committed().getState(), session.getGatewayId()))));
     }
 
     private static List<String> listStations(ReportBatch batch, boolean isUp) {
@@ -320,18 +346,17 @@ public final class GatewayEndpoint implements CommitListener {
     /** A command or its status may have been lost after the commit. A station answers a duplicate with the status. */
     private void resendCommands(Collection<GatewaySession> sessions) {
         if (leadership != null) {
-            sendCommands(context.committed().getState().getUnresolvedCommands(), sessions);
+            GatewaySession.broadcastMessages(sessions, List.copyOf(unresolvedCommands.values()));
         }
     }
 
-    private void sendCommands(List<FieldCommand> commands, Collection<GatewaySession> sessions) {
-        for (FieldCommand command : commands) {
-            GridModel model = context.committed().getState().getModel();
-            long operatingTimeMs = OperatingTimes.computeOperatingTimeMs(
-                    model.getSwitchKind(model.getPoints().requireIndex(command.device())), command.synchronize());
-            sessions.forEach(
-                    session -> session.sendMessage(new ReplicaToGateway.DeliverCommand(command, operatingTimeMs)));
-        }
+    private ReplicaToGateway.DeliverCommand addCommand(FieldCommand command) {
+        GridModel model = requireNonNull(context.committed().getSummary().model());
+        SwitchKind kind = model.getSwitchKind(model.getPoints().requireIndex(command.device()));
+        var message = new ReplicaToGateway.DeliverCommand(
+                command, OperatingTimes.computeOperatingTimeMs(kind, command.synchronize()));
+        unresolvedCommands.put(command.permitId(), message);
+        return message;
     }
 
     private void checkSessions() {
@@ -371,7 +396,7 @@ public final class GatewayEndpoint implements CommitListener {
             TermClock clock = leadership.sequencer().getClock();
             session.sendMessage(new ReplicaToGateway.LeaderHeartbeat(
                     clock.term(),
-                    context.committed().getState().getIncarnation(),
+                    context.committed().getSummary().incarnation(),
                     clock.getTimeMs(context.getLoop().getMonotonicTimeNs()),
                     leadership.catalog().getCatalogId()));
         }

@@ -2,26 +2,20 @@ package io.interlock.replica.field;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.interlock.core.format.FormatConverter;
-import io.interlock.core.format.FormatLevel;
-import io.interlock.protocol.codec.BinaryCodec;
-import io.interlock.protocol.codec.MessageCodec;
-import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.admission.TimeBudget;
-import io.interlock.transport.Connection;
-import io.interlock.transport.ConnectionHandler;
 import io.interlock.transport.EventLoop;
-import io.interlock.transport.Identity;
-import org.jspecify.annotations.Nullable;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The connection of one gateway. It stops reading while the gateway has too much uncommitted, or has used more than
+ * The state thread's side of one gateway. It takes no message while the gateway has too much uncommitted, or has used more than
  * its share of the state thread, so that a flooding gateway delays only its own telemetry.
  */
-final class GatewaySession implements ConnectionHandler {
+final class GatewaySession {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewaySession.class);
     private static final int MAX_UNCOMMITTED_BATCHES = 32;
     private static final int MAX_RESPONSIVE_INTERVALS = 10;
@@ -37,71 +31,84 @@ final class GatewaySession implements ConnectionHandler {
     private final EventLoop loop;
     private final TimeBudget timeBudget;
 
-    private @Nullable Connection connection;
-    private String gatewayId = "";
-    private int gatewayLevel = FormatLevel.OLDEST;
+    private final GatewayConnection connection;
+    private final String gatewayId;
+    private final AtomicBoolean isScheduled = new AtomicBoolean();
+    private boolean isClosed;
     private int uncommittedBatchCount;
     private long uncommittedBytes;
     private long creditNs;
     private boolean isThrottled;
-    private boolean isReading = true;
+
     private boolean isCatalogPending;
     private int silentIntervalCount;
     private long alarmReportId;
 
-    GatewaySession(GatewayEndpoint endpoint, EventLoop loop) {
+    GatewaySession(GatewayEndpoint endpoint, EventLoop loop, GatewayConnection connection, String gatewayId) {
         this.endpoint = endpoint;
         this.loop = loop;
+        this.connection = connection;
+        this.gatewayId = gatewayId;
         timeBudget = new TimeBudget(TIME_SHARE_DIVISOR, loop.getMonotonicTimeNs());
     }
 
-    @Override
-    public void onOpen(Connection newConnection) {
-        Identity peer = newConnection.getPeer();
-        if (peer == null || peer.role() != Identity.Role.GATEWAY) {
-            LOGGER.warn("Refused {} at the gateway address, expected a gateway certificate", peer);
-            newConnection.close("the peer is not a gateway");
-            return;
+    /** Handles one message in each task, so that requests and other gateways take turns with a backlog. Thread-safe. */
+    void scheduleMessages() {
+        if (connection.hasMessage() && isScheduled.compareAndSet(false, true)) {
+            loop.execute(() -> {
+                isScheduled.set(false);
+                if (isReading() && handleNextMessage()) {
+                    scheduleMessages();
+                }
+            });
         }
-        connection = newConnection;
-        gatewayId = peer.id();
-        LOGGER.info("Gateway {} connected", gatewayId);
-        endpoint.addSession(this);
     }
 
-    @Override
-    public void onFrame(byte[] payload) {
+    private boolean handleNextMessage() {
+        GatewayConnection.Received received = isClosed ? null : connection.takeMessage();
+        if (received == null) {
+            return false;
+        }
         long startNs = loop.getMonotonicTimeNs();
         silentIntervalCount = 0;
-        GatewayToReplica message = BinaryCodec.decode(payload, GatewayToReplica.class);
-        gatewayLevel = MessageCodec.readAcceptedLevel(payload);
-        endpoint.handleMessage(this, message, payload.length);
+        try {
+            endpoint.handleMessage(this, received.message(), received.frameBytes());
+        } catch (RuntimeException e) {
+            LOGGER.warn("Cannot handle a message of gateway {}", gatewayId, e);
+            close(e.toString());
+        }
+        chargeTime(startNs);
+        return true;
+    }
+
+    private void chargeTime(long startNs) {
         long endNs = loop.getMonotonicTimeNs();
         long creditedNs = Math.min(creditNs, endNs - startNs);
         creditNs -= creditedNs;
         timeBudget.chargeInterval(startNs + creditedNs, endNs);
         if (!isThrottled && timeBudget.isExhausted(endNs)) {
-            setThrottled(true);
+            isThrottled = true;
             loop.schedule(TimeBudget.WINDOW_NS, () -> endThrottling(endNs + TimeBudget.WINDOW_NS));
         }
     }
 
     /**
      * Credits the gateway's share of the time by which other work delayed this call beyond {@code dueNs}. A backlog of
-     * telemetry would otherwise advance by only one socket read for each slow decision.
+     * telemetry would otherwise advance by only one message for each slow decision.
      */
     private void endThrottling(long dueNs) {
         creditNs = Math.clamp((loop.getMonotonicTimeNs() - dueNs) / TIME_SHARE_DIVISOR, 0, MAX_CREDIT_NS);
-        setThrottled(false);
+        isThrottled = false;
+        scheduleMessages();
     }
 
-    @Override
-    public void onClose(String reason) {
-        if (connection != null) {
-            connection = null;
-            LOGGER.info("Gateway {} disconnected: {}", gatewayId, reason);
-            endpoint.removeSession(this);
+    /** The last messages may hold changes that no other gateway has. */
+    void handleClose() {
+        while (!isClosed && connection.hasMessage()) {
+            handleNextMessage();
         }
+        isClosed = true;
+        endpoint.removeSession(this);
     }
 
     /** Returns the id of the last committed alarm report. */
@@ -123,31 +130,29 @@ final class GatewaySession implements ConnectionHandler {
     }
 
     boolean isReading() {
-        return isReading;
+        return !isThrottled
+                && uncommittedBatchCount < MAX_UNCOMMITTED_BATCHES
+                && uncommittedBytes < MAX_UNCOMMITTED_BYTES;
     }
 
     /** Counts one more interval, and returns the number of intervals since the last frame. */
     int countSilentInterval() {
-        return isReading ? ++silentIntervalCount : 0;
+        return isReading() ? ++silentIntervalCount : 0;
     }
 
     /** Returns the format level that the gateway supports; the oldest until its first message. */
     int getGatewayLevel() {
-        return gatewayLevel;
+        return connection.getGatewayLevel();
     }
 
-    /** Sends {@code message} at the gateway's format level, or nothing if that level lacks its type. */
+    /** Sends {@code message} at the gateway's format level, or nothing if that level lacks its type. Thread-safe. */
     void sendMessage(ReplicaToGateway message) {
-        if (FormatConverter.hasType(message.getClass(), gatewayLevel)) {
-            sendFrame(MessageCodec.encodeMessage(
-                    FormatConverter.convertToLevel(message, gatewayLevel), endpoint.getFormatLevel()));
-        }
+        GatewayConnection.sendMessages(List.of(connection), List.of(message));
     }
 
-    private void sendFrame(byte[] frame) {
-        if (connection != null) {
-            connection.send(frame);
-        }
+    static void broadcastMessages(Collection<GatewaySession> sessions, List<? extends ReplicaToGateway> messages) {
+        GatewayConnection.sendMessages(
+                sessions.stream().map(session -> session.connection).toList(), messages);
     }
 
     /** Returns false if an earlier request is still being served. */
@@ -159,46 +164,29 @@ final class GatewaySession implements ConnectionHandler {
 
     void finishCatalogTransfer(byte[] frame) {
         isCatalogPending = false;
-        sendFrame(frame);
+        connection.sendFrame(frame);
     }
 
     void addUncommittedBatch(int frameBytes) {
         uncommittedBatchCount++;
         uncommittedBytes += frameBytes;
-        updateReading();
     }
 
     void acknowledgeBatch(long batchId, int frameBytes) {
         sendMessage(new ReplicaToGateway.BatchCommitted(batchId));
         uncommittedBatchCount--;
         uncommittedBytes -= frameBytes;
-        updateReading();
+        scheduleMessages();
     }
 
     void discardUncommittedBatches() {
         uncommittedBatchCount = 0;
         uncommittedBytes = 0;
-        updateReading();
+        scheduleMessages();
     }
 
     void close(String reason) {
-        if (connection != null) {
-            connection.close(reason);
-        }
-    }
-
-    private void setThrottled(boolean newIsThrottled) {
-        isThrottled = newIsThrottled;
-        updateReading();
-    }
-
-    private void updateReading() {
-        boolean shouldRead = !isThrottled
-                && uncommittedBatchCount < MAX_UNCOMMITTED_BATCHES
-                && uncommittedBytes < MAX_UNCOMMITTED_BYTES;
-        if (connection != null && shouldRead != isReading) {
-            isReading = shouldRead;
-            connection.setReading(shouldRead);
-        }
+        isClosed = true;
+        connection.close(reason);
     }
 }

@@ -120,32 +120,36 @@ final class ProxyRequests {
         } else if (result instanceof OperationResult.Rejected rejected) {
             request.sendResult(null, rejected.rejection().message());
         } else if (result instanceof OperationResult.Committed(Decision decision)) {
-            Permit permit = decision.permit() == null
-                    ? null
-                    : findCommittedPermit(decision.permit().id());
-            if (permit != null) {
-                request.permitId = permit.id();
-                // The execute takes the permit over from its select, in whichever order a new leader replays the two.
-                requestsByPermit.merge(
-                        permit.id(),
-                        request,
-                        (first, second) -> decision.outcome() == Outcome.DISPATCHED ? second : first);
+            if (decision.replayed() && decision.permit() != null) {
+                String permitId = decision.permit().id();
+                // A task of its own, because the events of this commit that follow are older than the permit below.
+                context.getLoop().execute(() -> {
+                    Permit current = sequencer.findSpeculativePermit(permitId);
+                    sequencer.runAfterCommit(() -> reportDecision(request, decision, current));
+                });
+            } else {
+                reportDecision(request, decision, decision.permit());
             }
-            request.sendResult(permit == null ? null : permit.state(), null);
         }
+    }
+
+    private void reportDecision(OpenRequest request, Decision decision, @Nullable Permit permit) {
+        if (!request.equals(requestsById.get(request.requestId))) {
+            return;
+        }
+        if (permit != null) {
+            request.permitId = permit.id();
+            // The execute takes the permit over from its select, in whichever order a new leader replays the two.
+            requestsByPermit.merge(
+                    permit.id(), request, (first, second) -> decision.outcome() == Outcome.DISPATCHED ? second : first);
+        }
+        request.sendResult(permit == null ? null : permit.state(), null);
     }
 
     private void releaseIfClosed(String requestId) {
         if (!requestsById.containsKey(requestId)) {
             releaseRequest(requestId);
         }
-    }
-
-    private @Nullable Permit findCommittedPermit(String permitId) {
-        Permit outstanding = context.committed().getState().findOutstandingPermit(permitId);
-        return outstanding != null
-                ? outstanding
-                : context.committed().getRecords().findEndedPermit(permitId);
     }
 
     private void cancelSelection(ProxyTable.Selection selection) {

@@ -15,6 +15,7 @@ import io.interlock.replica.ReplicaMetrics;
 import io.interlock.replica.ReplicaStatus;
 import io.interlock.replica.clock.LogTimeBounds;
 import io.interlock.replica.commit.CommittedState;
+import io.interlock.replica.commit.StateSummary;
 import io.interlock.replica.peer.PeerLevels;
 import io.interlock.replication.ReplicationStatus;
 import io.micrometer.core.instrument.Gauge;
@@ -28,7 +29,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Publishes a summary of the committed state from the state thread, so that any thread can read the status. */
+/** Summarizes the committed state on its thread, so that any thread can read the status. */
 public final class StatusTracker implements CommitListener {
     /** A leader logs an entry at least every 500 ms, so an older state means a lost quorum or a lagging replica. */
     private static final long MAX_STATE_AGE_MS = 1_000;
@@ -39,7 +40,7 @@ public final class StatusTracker implements CommitListener {
     private final PeerLevels peerLevels;
     private final ReplicaMetrics metrics;
 
-    private volatile StateSummary stateSummary = new StateSummary(0, 0, 0, null);
+    private volatile StateAge stateAge = new StateAge(0, 0, 0, null);
     private volatile FieldSummary fieldSummary = new FieldSummary(0, 0, 0, 0, 0);
     private volatile boolean isWarmingUp;
     private volatile boolean isVerifyingArchive;
@@ -53,7 +54,7 @@ public final class StatusTracker implements CommitListener {
     private boolean hasFieldChanged;
 
     /** The last entry was created no earlier than {@code createdNs} on the local clock. */
-    private record StateSummary(
+    private record StateAge(
             long networkVersion,
             long logTimeMs,
             int permitCount,
@@ -95,6 +96,14 @@ public final class StatusTracker implements CommitListener {
     @Override
     public void onSnapshotInstalled(long networkVersion) {
         invalidateFieldSummary();
+        publishChanges();
+    }
+
+    /** Call on the thread of the committed state, after entries were applied. */
+    public void publishChanges() {
+        if (hasFieldChanged) {
+            publishFieldSummary();
+        }
         publishStateSummary();
     }
 
@@ -103,31 +112,27 @@ public final class StatusTracker implements CommitListener {
         statusByStation.clear();
     }
 
-    /** Call on the state thread after entries were applied, or a bound on log time was learned. */
-    public void publishStateSummary() {
-        InterlockState state = committed.getState();
-        if (!state.isBootstrapped()) {
+    /** Call after the committed version has changed, or a bound on log time was learned. Thread-safe. */
+    public synchronized void publishStateSummary() {
+        StateSummary state = committed.getSummary();
+        if (state.model() == null) {
             return;
         }
-        if (hasFieldChanged) {
-            publishFieldSummary();
-        }
         long nowNs = environment.stateLoop().getMonotonicTimeNs();
-        OptionalLong logTimeMs = bounds.getUpperBoundMs(state.getTerm(), nowNs);
-        Long createdNs = stateSummary.createdNs();
+        OptionalLong logTimeMs = bounds.getUpperBoundMs(state.term(), nowNs);
+        Long createdNs = stateAge.createdNs();
         // Terms restart with each incarnation, so a restored state may carry the number of an unrelated term.
         if (logTimeMs.isPresent()
-                && state.getIncarnation() == environment.log().getStatus().incarnation()) {
-            createdNs = nowNs - MILLISECONDS.toNanos(Math.max(0, logTimeMs.getAsLong() - state.getLogTimeMs()));
+                && state.incarnation() == environment.log().getStatus().incarnation()) {
+            createdNs = nowNs - MILLISECONDS.toNanos(Math.max(0, logTimeMs.getAsLong() - state.logTimeMs()));
         }
-        stateSummary = new StateSummary(
-                state.getVersion(), state.getLogTimeMs(), state.getOutstandingPermitCount(), createdNs);
+        stateAge = new StateAge(state.version(), state.logTimeMs(), state.permitCount(), createdNs);
         if (fieldSummary.freshStationCount() == 0 && hasRecentState()) {
             hasSeenOutage = true;
         }
     }
 
-    /** Call on the state thread. The cost is linear in stations and outstanding permits. */
+    /** Call on the thread of the committed state. The cost is linear in stations and dispatched commands. */
     public void publishFieldSummary() {
         InterlockState state = committed.getState();
         hasFieldChanged = false;
@@ -152,7 +157,7 @@ public final class StatusTracker implements CommitListener {
 
     /** Returns whether the committed state is provably recent. Thread-safe. */
     public boolean hasRecentState() {
-        return isRecent(getAgeMs(stateSummary));
+        return isRecent(getAgeMs(stateAge));
     }
 
     /** Returns the number of stations whose readings count. Thread-safe. */
@@ -163,7 +168,7 @@ public final class StatusTracker implements CommitListener {
     /** Returns the current status. Thread-safe. */
     public ReplicaStatus getStatus() {
         ReplicationStatus replication = environment.log().getStatus();
-        StateSummary state = stateSummary;
+        StateAge state = stateAge;
         FieldSummary field = fieldSummary;
         Long ageMs = getAgeMs(state);
         boolean hasQuorum = isRecent(ageMs);
@@ -225,7 +230,7 @@ public final class StatusTracker implements CommitListener {
         return ageMs != null && ageMs <= MAX_STATE_AGE_MS;
     }
 
-    private @Nullable Long getAgeMs(StateSummary state) {
+    private @Nullable Long getAgeMs(StateAge state) {
         return state.createdNs() == null
                 ? null
                 : NANOSECONDS.toMillis(environment.stateLoop().getMonotonicTimeNs() - state.createdNs());
@@ -239,11 +244,11 @@ public final class StatusTracker implements CommitListener {
                 "1 if this replica leads",
                 () -> getStatus().role() == ReplicationStatus.Role.LEADER ? 1 : 0);
         registerGauge("format.level", "Format level that the cluster writes", committed::getPublishedFormatLevel);
-        registerGauge("network.version", "Version of the committed state", () -> stateSummary.networkVersion());
+        registerGauge("network.version", "Version of the committed state", () -> stateAge.networkVersion());
         registerGauge(
                 "replication.lag.seconds",
                 "Upper bound on the age of the last applied entry",
-                () -> Optional.ofNullable(getAgeMs(stateSummary))
+                () -> Optional.ofNullable(getAgeMs(stateAge))
                         .map(ageMs -> ageMs / 1e3)
                         .orElse(Double.NaN));
         registerGauge(
@@ -263,8 +268,7 @@ public final class StatusTracker implements CommitListener {
                 "station.age.max.seconds",
                 "Greatest age of a station's readings",
                 () -> fieldSummary.maxStationAgeMs() / 1e3);
-        registerGauge(
-                "permits.outstanding", "Issued, dispatched and in-doubt permits", () -> stateSummary.permitCount());
+        registerGauge("permits.outstanding", "Issued, dispatched and in-doubt permits", () -> stateAge.permitCount());
         registerGauge(
                 "permits.in.doubt", "Dispatched commands without a result in time", () -> fieldSummary.inDoubtCount());
         registerGauge(

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
-import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.MessageCodec;
 import io.interlock.replica.ReplicaEnvironment;
@@ -16,9 +15,9 @@ import io.interlock.replica.archiving.ArchiveCopier;
 import io.interlock.replica.clock.ClockSynchronizer;
 import io.interlock.replica.clock.LogTimeBounds;
 import io.interlock.replica.clock.TermClock;
-import io.interlock.replica.commit.EncodedEntry;
 import io.interlock.replica.commit.PreloadedState;
 import io.interlock.replica.commit.ReplicaContext;
+import io.interlock.replica.commit.StateSummary;
 import io.interlock.replica.field.GatewayEndpoint;
 import io.interlock.replica.field.GatewayFailover;
 import io.interlock.replica.monitoring.StatusTracker;
@@ -102,7 +101,7 @@ public final class Replica implements LogListener {
                 .addEntryListener(encoded ->
                         workers.addEntry(encoded.entry(), context.committed().getState()));
         service = new LocalReplicaService(context, router, statusTracker);
-        context.committed().addListener(gateways);
+        context.committed().addPayloadListener(statusTracker::publishChanges);
         context.committed().addListener(statusTracker);
         observations = new ObservationRecorder(context);
         context.committed().addEntryListener(observations::handleEntry);
@@ -121,8 +120,9 @@ public final class Replica implements LogListener {
         replica.tasks.addAll(replica.gateways.start());
         replica.tasks.add(loop.schedulePeriodically(TICK_INTERVAL_NS, replica::runTick));
         replica.tasks.add(loop.schedulePeriodically(CLOCK_PROBE_INTERVAL_NS, replica.clockSynchronizer::sendProbe));
-        replica.tasks.add(
-                loop.schedulePeriodically(FIELD_SUMMARY_INTERVAL_NS, replica.statusTracker::publishFieldSummary));
+        replica.tasks.add(loop.schedulePeriodically(
+                FIELD_SUMMARY_INTERVAL_NS,
+                () -> replica.context.committed().execute(replica.statusTracker::publishFieldSummary)));
         replica.tasks.add(
                 loop.schedulePeriodically(GatewayFailover.REPORT_INTERVAL_NS, replica.gatewayFailover::reportContact));
         loop.execute(() -> environment.log().start(replica));
@@ -161,15 +161,11 @@ public final class Replica implements LogListener {
     public void onCommit(long index, long term, byte[] payload) {
         Sequencer leader = sequencer;
         if (leader != null && leader.getClock().term() == term) {
-            leader.commitBatch(payload, entries -> {
-                context.committed().applyBatch(entries, term);
-                statusTracker.publishStateSummary();
-            });
+            leader.commitBatch(payload);
             publishLeadership(leader);
         } else {
             endLeadership();
-            context.committed().applyBatch(EncodedEntry.decodeBatch(payload), term);
-            statusTracker.publishStateSummary();
+            context.committed().addPayload(payload, term);
         }
     }
 
@@ -186,12 +182,13 @@ public final class Replica implements LogListener {
 
     @Override
     public void onLeaderReady(long term) {
-        InterlockState state = context.committed().getState();
+        context.committed().awaitEntries();
+        StateSummary state = context.committed().getSummary();
         long incarnation = environment.log().getStatus().incarnation();
-        if (incarnation == state.getIncarnation()) {
+        if (incarnation == state.incarnation()) {
             checkLogCoversArchive(state);
         }
-        clockSynchronizer.fetchBound(state.getTerm(), listPeerIds(), () -> startLeading(term, incarnation));
+        clockSynchronizer.fetchBound(state.term(), listPeerIds(), () -> startLeading(term, incarnation));
     }
 
     @Override
@@ -207,8 +204,10 @@ public final class Replica implements LogListener {
     @Override
     public CompletableFuture<Void> installSnapshot(long index, byte[] snapshot) {
         endLeadership();
-        workers.discardState();
-        return context.committed().installSnapshot(snapshot, archiveCopier);
+        context.committed().execute(workers::discardState);
+        return context.committed()
+                .installSnapshot(snapshot, archiveCopier)
+                .thenRunAsync(gateways::prepareCatalog, context.getLoop());
     }
 
     @Override
@@ -235,28 +234,29 @@ public final class Replica implements LogListener {
     }
 
     /** New entries would otherwise reuse versions that the archive holds, and would never be archived. */
-    private void checkLogCoversArchive(InterlockState state) {
-        if (environment.archive().getLastVersion() > state.getVersion()) {
+    private void checkLogCoversArchive(StateSummary state) {
+        if (environment.archive().getLastVersion() > state.version()) {
             throw new IllegalStateException(
                     "The archive reaches network version %d, but the log ends at %d; restore a backup"
-                            .formatted(environment.archive().getLastVersion(), state.getVersion()));
+                            .formatted(environment.archive().getLastVersion(), state.version()));
         }
     }
 
     private void startLeading(long term, long incarnation) {
-        InterlockState state = context.committed().getState();
+        StateSummary state = context.committed().getSummary();
         TermClock clock = bounds.startClock(
-                term, state.getTerm(), state.getLogTimeMs(), context.getLoop().getMonotonicTimeNs());
+                term, state.term(), state.logTimeMs(), context.getLoop().getMonotonicTimeNs());
         if (clock.hasJumped()) {
             context.metrics().logTimeJumps().increment();
         }
         workers.setOwnTerm(term);
         Sequencer leader = new Sequencer(context, clock, incarnation);
         sequencer = leader;
+        gateways.followSequencer(leader);
         gridScans = ScanScheduler.start(context, leader);
         memberChecks = MemberMonitor.start(context, leader, peerLevels);
         receiver.startExecuting(
-                clock.hasJumped() ? OptionalLong.empty() : OptionalLong.of(state.getTerm()),
+                clock.hasJumped() ? OptionalLong.empty() : OptionalLong.of(state.term()),
                 (senderId, request) -> executor.executeOperation(
                         leader,
                         request,
@@ -264,7 +264,7 @@ public final class Replica implements LogListener {
         LOGGER.info(
                 "Leading term {} from network version {}; log time {}",
                 term,
-                state.getVersion(),
+                state.version(),
                 clock.hasJumped() ? "jumps, which expires all permits and readings" : "continues");
     }
 
@@ -303,8 +303,8 @@ public final class Replica implements LogListener {
                             environment.log().getStatus(), context.getLoop().getMonotonicTimeNs())) {
                 sequencer.upgradeFormatLevel();
             }
+            observations.flushObservations(sequencer);
         }
-        observations.flushObservations(sequencer);
         workers.sendEntries();
         router.expireCalls();
         context.readBarrier().expireWaiters();
@@ -348,10 +348,10 @@ public final class Replica implements LogListener {
             case PeerMessage.GatewayContact contact -> gatewayFailover.handleContact(senderId);
             case PeerMessage.ArchiveRequest request -> {
                 // Until this replica has applied the latest restore, its archive may end with replaced entries.
-                InterlockState state = context.committed().getState();
-                if (state.isBootstrapped()
-                        && (request.lastVersion() <= state.getVersion()
-                                || state.getIncarnation()
+                StateSummary state = context.committed().getAppliedSummary();
+                if (state.model() != null
+                        && (request.lastVersion() <= state.version()
+                                || state.incarnation()
                                         == environment.log().getStatus().incarnation())) {
                     archiveCopier.handleRequest(senderId, request);
                 }

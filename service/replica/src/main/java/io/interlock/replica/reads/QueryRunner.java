@@ -41,8 +41,7 @@ public final class QueryRunner {
     public QueryRunner(ReplicaContext context, StatusTracker statusTracker) {
         this.context = context;
         this.statusTracker = statusTracker;
-        copies = new StateCopyPool(
-                context.getLoop(), context.environment().queryExecutor(), context.committed()::getState);
+        copies = new StateCopyPool(context.getLoop(), context.environment().queryExecutor(), context.committed());
     }
 
     public <T> CompletableFuture<T> queryState(
@@ -73,7 +72,7 @@ public final class QueryRunner {
     public CompletableFuture<Backup> createBackup() {
         return admitRead(backupLimiter, ReplicaService.SYSTEM_USER, Consistency.LINEARIZABLE, result -> {
             long version = context.committed().getState().getVersion();
-            CompletableFuture<byte[]> snapshot = context.committed().takeSnapshot();
+            CompletableFuture<byte[]> snapshot = context.committed().captureSnapshot();
             var unused = snapshot.whenComplete((bytes, error) -> completeFuture(
                     result,
                     () -> new Backup(
@@ -94,12 +93,12 @@ public final class QueryRunner {
                             user,
                             onFinish -> source.runTask(version, data -> {
                                 completeFuture(result, () -> timedQuery.apply(data));
-                                context.getLoop().execute(onFinish);
+                                context.committed().execute(onFinish);
                             }));
         });
     }
 
-    /** Starts {@code read} on the state thread, once the state satisfies {@code consistency}. */
+    /** Starts {@code read} on the thread of the committed state, once that state satisfies {@code consistency}. */
     private <T> CompletableFuture<T> admitRead(
             AdmissionLimiter limiter, String user, Consistency consistency, Consumer<CompletableFuture<T>> read) {
         if (!statusTracker.hasRecentState()) {
@@ -112,12 +111,12 @@ public final class QueryRunner {
         }
         CompletableFuture<T> result = new CompletableFuture<>();
         var unused = result.whenComplete((value, error) -> limiter.release(user));
-        context.getLoop().execute(() -> {
-            switch (consistency) {
-                case LINEARIZABLE -> context.readBarrier().runAfterBarrier(result, () -> read.accept(result));
-                case RECENT -> read.accept(result);
-            }
-        });
+        Runnable start = () -> context.committed().execute(() -> read.accept(result));
+        switch (consistency) {
+            case LINEARIZABLE ->
+                context.getLoop().execute(() -> context.readBarrier().runAfterBarrier(result, start));
+            case RECENT -> start.run();
+        }
         return result;
     }
 

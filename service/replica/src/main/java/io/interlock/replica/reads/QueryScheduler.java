@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Assigns the workers of one {@link QueryClass} to users, round-robin. Used on the state thread. */
+/** Assigns the workers of one {@link QueryClass} to users, round-robin. Used on the thread of the committed state. */
 final class QueryScheduler {
     private final QueryClass queryClass;
     private final FairQueue<Query> queue = new FairQueue<>(Integer.MAX_VALUE);

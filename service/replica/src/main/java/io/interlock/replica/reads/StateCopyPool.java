@@ -3,18 +3,18 @@ package io.interlock.replica.reads;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.state.InterlockState;
+import io.interlock.replica.commit.CommittedState;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Runs heavy queries on worker threads, each with exclusive use of a copy of the committed state. Copying takes time
- * on the state thread, so it is rate-limited: queries that arrive in between share the next copy. The caller bounds
- * the pending queries.
+ * on the thread of that state, so it is rate-limited: queries that arrive in between share the next copy. The caller
+ * bounds the pending queries, and submits them on that thread.
  */
 public final class StateCopyPool {
     private static final long MIN_COPY_INTERVAL_NS = MILLISECONDS.toNanos(20);
@@ -25,7 +25,7 @@ public final class StateCopyPool {
 
     private final EventLoop loop;
     private final Executor workers;
-    private final Supplier<InterlockState> committedState;
+    private final CommittedState committed;
     private final ArrayDeque<Query> queries = new ArrayDeque<>();
     private final PriorityQueue<InterlockState> idleCopies = new PriorityQueue<>(
             Comparator.comparingLong(InterlockState::getVersion).reversed());
@@ -34,10 +34,10 @@ public final class StateCopyPool {
 
     private record Query(long minimumVersion, Consumer<InterlockState> task) {}
 
-    public StateCopyPool(EventLoop loop, Executor workers, Supplier<InterlockState> committedState) {
+    public StateCopyPool(EventLoop loop, Executor workers, CommittedState committed) {
         this.loop = loop;
         this.workers = workers;
-        this.committedState = committedState;
+        this.committed = committed;
     }
 
     /** Runs {@code task}, which must not throw, on a copy of {@code minimumVersion} or later. */
@@ -62,20 +62,22 @@ public final class StateCopyPool {
 
     private InterlockState createCopy() {
         long startNs = loop.getMonotonicTimeNs();
-        InterlockState copy = committedState.get().copy();
+        InterlockState copy = committed.getState().copy();
         long pauseNs = PAUSE_FACTOR * (loop.getMonotonicTimeNs() - startNs);
         isCopyAllowed = false;
-        loop.schedule(Math.clamp(pauseNs, MIN_COPY_INTERVAL_NS, MAX_COPY_INTERVAL_NS), () -> {
-            isCopyAllowed = true;
-            startQueries();
-        });
+        loop.schedule(
+                Math.clamp(pauseNs, MIN_COPY_INTERVAL_NS, MAX_COPY_INTERVAL_NS),
+                () -> committed.execute(() -> {
+                    isCopyAllowed = true;
+                    startQueries();
+                }));
         return copy;
     }
 
     private void runQuery(Query query, InterlockState copy) {
         workers.execute(() -> {
             query.task().accept(copy);
-            loop.execute(() -> {
+            committed.execute(() -> {
                 idleCopies.add(copy);
                 startQueries();
             });

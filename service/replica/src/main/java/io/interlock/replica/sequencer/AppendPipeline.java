@@ -1,8 +1,12 @@
 package io.interlock.replica.sequencer;
 
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.state.Effects;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.commit.EncodedEntry;
 import io.interlock.replica.commit.ReplicaContext;
+import io.interlock.replica.commit.StateSummary;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,11 +35,16 @@ final class AppendPipeline {
 
     private Batch openBatch = new Batch();
     private int uncommittedEntryCount;
+    private Consumer<Effects> commitListener = effects -> {};
 
     private static final class Batch {
         final List<LogEntry> entries = new ArrayList<>();
         final List<Runnable> commitActions = new ArrayList<>();
         long appendedNs;
+
+        @Nullable
+        StateSummary summary;
+
         volatile List<EncodedEntry> encodedEntries = List.of();
         volatile byte @Nullable [] payload;
     }
@@ -49,8 +58,15 @@ final class AppendPipeline {
         return uncommittedEntryCount >= MAX_UNCOMMITTED_ENTRIES || uncommittedBytes.get() >= MAX_UNCOMMITTED_BYTES;
     }
 
-    void addEntry(LogEntry entry) {
+    void setCommitListener(Consumer<Effects> listener) {
+        commitListener = listener;
+    }
+
+    /** Adds {@code entry}, which had {@code effects} on the speculative state and led to {@code summary}. */
+    void addEntry(LogEntry entry, Effects effects, StateSummary summary) {
         openBatch.entries.add(entry);
+        openBatch.summary = summary;
+        openBatch.commitActions.add(() -> commitListener.accept(effects));
         uncommittedEntryCount++;
     }
 
@@ -74,8 +90,8 @@ final class AppendPipeline {
         }
     }
 
-    /** Passes the entries of the committed {@code payload} to {@code applier}, then runs the actions behind them. */
-    void commitBatch(byte[] payload, Consumer<List<EncodedEntry>> applier) {
+    /** Passes the entries of {@code payload} to the committed state, and runs the actions behind them without waiting for it. */
+    void commitBatch(byte[] payload) {
         Batch batch = appendedBatches.pollFirst();
         if (batch == null || !Arrays.equals(batch.payload, payload)) {
             throw new IllegalStateException("The log committed a payload that is not the oldest one appended");
@@ -85,7 +101,7 @@ final class AppendPipeline {
                 .record(Duration.ofNanos(context.getLoop().getMonotonicTimeNs() - batch.appendedNs));
         uncommittedEntryCount -= batch.entries.size();
         uncommittedBytes.addAndGet(-payload.length);
-        applier.accept(batch.encodedEntries);
+        context.committed().addOwnEntries(batch.encodedEntries, payload.length, requireNonNull(batch.summary));
         batch.commitActions.forEach(Runnable::run);
     }
 

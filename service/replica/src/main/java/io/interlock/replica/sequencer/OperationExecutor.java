@@ -73,7 +73,7 @@ public final class OperationExecutor {
 
     /** Compiles an administrator's proposed model in the background, then calls {@code waiter} with any error. */
     private void prepareSubmission(Submission submission, Consumer<@Nullable Rejection> waiter) {
-        User user = context.committed().getState().findUser(submission.user());
+        User user = context.committed().getPublishedUsers().findUser(submission.user());
         if (!(submission.request() instanceof Request.ProposeModel proposal)
                 || user == null
                 || !user.hasRole(Role.ADMINISTRATOR)) {
@@ -112,7 +112,7 @@ public final class OperationExecutor {
         var unused = operation.whenComplete((ignored, error) -> callback.accept(
                 error == null
                         ? new OperationResult.Committed(new Acknowledgement(
-                                context.committed().getState().getVersion()))
+                                context.committed().getSummary().version()))
                         : convertError(error)));
     }
 

@@ -3,6 +3,7 @@ package io.interlock.replica.sequencer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.Permit;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Rejection;
@@ -11,6 +12,7 @@ import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.state.Decider;
+import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
@@ -21,7 +23,6 @@ import io.interlock.replica.admission.FairQueue;
 import io.interlock.replica.admission.QueueDelayLimit;
 import io.interlock.replica.admission.RequestPriority;
 import io.interlock.replica.clock.TermClock;
-import io.interlock.replica.commit.EncodedEntry;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.peer.OperationResult;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -180,10 +182,23 @@ public final class Sequencer {
         pipeline.appendOpenBatch();
     }
 
-    /** Handles the commit of a payload of this term, whose entries {@code applier} applies to the committed state. */
-    public void commitBatch(byte[] payload, Consumer<List<EncodedEntry>> applier) {
-        pipeline.commitBatch(payload, applier);
-        speculative.getRecords().removeRecords(context.committed().getState().getVersion());
+    /** Passes the effects of each entry to {@code listener} at its commit, in order with the other commit actions. */
+    public void setCommitListener(Consumer<Effects> listener) {
+        pipeline.setCommitListener(listener);
+    }
+
+    /** Returns the current value of an outstanding or ended permit, or null. It may be uncommitted. */
+    public @Nullable Permit findSpeculativePermit(String permitId) {
+        Permit outstanding = speculative.getState().findOutstandingPermit(permitId);
+        return outstanding != null ? outstanding : speculative.getRecords().findEndedPermit(permitId);
+    }
+
+    /** Handles the commit of a payload of this term. */
+    public void commitBatch(byte[] payload) {
+        pipeline.commitBatch(payload);
+        speculative
+                .getRecords()
+                .removeRecords(context.committed().getAppliedSummary().version());
         if (!queue.isEmpty()) {
             schedulePass();
         }

@@ -9,6 +9,7 @@ import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.archiving.RecordOverlay;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.ReplicaContext;
+import io.interlock.replica.commit.StateSummary;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,7 @@ final class SpeculativeState {
         this.clock = clock;
         this.pipeline = pipeline;
         uncommittedRecords = new RecordOverlay(context.committed().getRecords());
-        state = context.committed().getState().copy();
+        state = context.committed().copyState();
         decider = new Decider(state, clock.term(), uncommittedRecords, this::addEntry);
     }
 
@@ -49,7 +50,7 @@ final class SpeculativeState {
                 new EntryContent.NewTerm(clock.hasJumped(), context.committed().getProvenLogTimeMs()));
         if (state.getIncarnation() != incarnation) {
             String description = "Restored at network version %d of incarnation %d; later entries may be lost"
-                    .formatted(context.committed().getState().getVersion(), state.getIncarnation());
+                    .formatted(context.committed().getSummary().version(), state.getIncarnation());
             LOGGER.warn("{}", description);
             decider.decideRestore(new EntryContent.Restore(incarnation, description));
         }
@@ -83,13 +84,13 @@ final class SpeculativeState {
     void recoverFromError(RuntimeException error) {
         LOGGER.error("Dropped an input after an unexpected exception", error);
         context.metrics().sequencerErrors().increment();
-        state = context.committed().getState().copy();
+        state = context.committed().copyState();
         pipeline.streamUncommittedEntries().forEach(entry -> state.applyEntry(entry, clock.term()));
         decider = new Decider(state, clock.term(), uncommittedRecords, this::addEntry);
     }
 
     private void addEntry(LogEntry entry, Effects effects) {
-        pipeline.addEntry(entry);
+        pipeline.addEntry(entry, effects, StateSummary.of(state));
         uncommittedRecords.addRecords(state.getVersion(), effects);
     }
 }

@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Logs the observations of shadow mode. Every replica computes them and keeps them until they are committed, so a new
- * leader continues where the last one stopped. Used on the state thread.
+ * leader continues where the last one stopped.
  */
 public final class ObservationRecorder implements CommitListener {
     /** With one entry for each tick of the replica, this bounds the rate at which the archive grows. */
     private static final int MAX_OBSERVATIONS_PER_ENTRY = 10;
 
     private final ReplicaContext context;
-    private @Nullable ObservationWorker worker;
+
+    /** Written on the thread of the committed state. */
+    private volatile @Nullable ObservationWorker worker;
 
     public ObservationRecorder(ReplicaContext context) {
         this.context = context;
@@ -31,7 +33,8 @@ public final class ObservationRecorder implements CommitListener {
 
     /** Takes each committed entry, after it was applied and before {@link #onCommit}. */
     public void handleEntry(EncodedEntry entry) {
-        if (worker != null && !worker.offerEntry(entry)) {
+        ObservationWorker current = worker;
+        if (current != null && !current.offerEntry(entry)) {
             worker = null;
             updateWorker();
         }
@@ -39,6 +42,10 @@ public final class ObservationRecorder implements CommitListener {
 
     @Override
     public void onCommit(long networkVersion, Effects effects) {
+        ObservationWorker current = worker;
+        if (current != null) {
+            current.takeResults(getLastObservedSequence(context.committed().getState()), 0);
+        }
         if (effects.events().stream()
                 .map(Event::resource)
                 .anyMatch(resource -> resource instanceof StationCommissioning || resource instanceof StationLink)) {
@@ -52,20 +59,23 @@ public final class ObservationRecorder implements CommitListener {
         updateWorker();
     }
 
-    /** Logs the next observations if this replica is the {@code leader}. */
-    public void flushObservations(@Nullable Sequencer leader) {
-        if (worker == null) {
+    /** Logs the next observations. Call it on the state thread. */
+    public void flushObservations(Sequencer leader) {
+        ObservationWorker current = worker;
+        if (current == null) {
             return;
         }
-        InterlockState state = leader == null ? context.committed().getState() : leader.getSpeculativeState();
-        List<ShadowObserver.Result> results = worker.takeResults(
-                state.getSupervision().getPilot().getLastObservedSequence(),
-                leader == null ? 0 : MAX_OBSERVATIONS_PER_ENTRY);
-        if (leader != null && !results.isEmpty()) {
+        List<ShadowObserver.Result> results =
+                current.takeResults(getLastObservedSequence(leader.getSpeculativeState()), MAX_OBSERVATIONS_PER_ENTRY);
+        if (!results.isEmpty()) {
             leader.submitReport(new EntryContent.Observations(
                     results.stream().map(ShadowObserver.Result::observation).toList(),
                     results.getLast().sequence()));
         }
+    }
+
+    private static long getLastObservedSequence(InterlockState state) {
+        return state.getSupervision().getPilot().getLastObservedSequence();
     }
 
     private void updateWorker() {

@@ -45,7 +45,7 @@ final class ObservationWorker {
     }
 
     /** Discards the results up to {@code loggedSequence}, then removes and returns at most {@code maxCount}. */
-    List<ShadowObserver.Result> takeResults(long loggedSequence, int maxCount) {
+    synchronized List<ShadowObserver.Result> takeResults(long loggedSequence, int maxCount) {
         while (!results.isEmpty() && results.element().sequence() <= loggedSequence) {
             results.remove();
         }

@@ -3,7 +3,6 @@ package io.interlock.replica.supervision;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.state.GridScanner;
-import io.interlock.core.state.InterlockState;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.sequencer.Sequencer;
 import io.interlock.transport.Cancellable;
@@ -32,8 +31,13 @@ public final class ScanScheduler {
     /** Starts scanning. Cancel the result on the state thread when the term of {@code sequencer} ends. */
     public static Cancellable start(ReplicaContext context, Sequencer sequencer) {
         ScanScheduler scheduler = new ScanScheduler(context, sequencer);
-        context.getLoop().schedule(MIN_INTERVAL_NS, scheduler::startScan);
+        context.getLoop().schedule(MIN_INTERVAL_NS, scheduler::startScanAfterCommit);
         return () -> scheduler.isStopped = true;
+    }
+
+    /** A scan reports what differs from the state that it reads, which must therefore have the previous findings. */
+    private void startScanAfterCommit() {
+        sequencer.runAfterCommit(this::startScan);
     }
 
     private void startScan() {
@@ -41,9 +45,10 @@ public final class ScanScheduler {
             return;
         }
         long startNs = context.getLoop().getMonotonicTimeNs();
-        InterlockState copy = sequencer.getSpeculativeState().copy();
         var unused = CompletableFuture.supplyAsync(
-                        () -> Optional.ofNullable(scanner.scanGrid(copy)),
+                        () -> context.committed().getState().copy(), context.committed())
+                .thenApplyAsync(
+                        copy -> Optional.ofNullable(scanner.scanGrid(copy)),
                         context.environment().backgroundExecutor())
                 .whenCompleteAsync(
                         (findings, error) -> {
@@ -52,7 +57,7 @@ public final class ScanScheduler {
                             context.getLoop()
                                     .schedule(
                                             Math.clamp(IDLE_FACTOR * durationNs, MIN_INTERVAL_NS, 4 * MIN_INTERVAL_NS),
-                                            this::startScan);
+                                            this::startScanAfterCommit);
                             if (error != null) {
                                 LOGGER.error("The scan for alarms failed", error);
                             } else if (!isStopped) {

@@ -84,6 +84,8 @@ public final class InMemoryCluster implements AutoCloseable {
                 settings,
                 new ReplicaEnvironment(
                         loop,
+                        loop,
+                        loop,
                         Runnable::run,
                         loop,
                         loop,

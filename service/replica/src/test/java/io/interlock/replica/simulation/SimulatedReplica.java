@@ -123,6 +123,8 @@ public final class SimulatedReplica {
                 process,
                 process,
                 diskExecutor,
+                process,
+                diskExecutor,
                 diskExecutor,
                 List.of(process),
                 network,

@@ -155,6 +155,8 @@ public final class ReplicaProcess implements AutoCloseable {
         List<Executor> workerThreads = Stream.generate(() -> createExecutor("worker", 1))
                 .limit(workerCount)
                 .toList();
+        Executor committedExecutor = createExecutor("committed", 1);
+        EventLoop gatewayLoop = addResource(new NettyEventLoop("gateway-io"));
         EventLoop consensusLoop = addResource(new NettyEventLoop("consensus"));
         EventLoop stateLoop = addResource(new NettyEventLoop("state"));
         ReplicatedLog log = ReplicatedLogs.create(
@@ -176,6 +178,8 @@ public final class ReplicaProcess implements AutoCloseable {
                         new TimeoutException("it ran no task for " + StateLoopWatchdog.MAX_STALL_SECONDS + " s")));
         return new ReplicaEnvironment(
                 stateLoop,
+                gatewayLoop,
+                committedExecutor,
                 encoderExecutor,
                 backgroundExecutor,
                 queryExecutor,

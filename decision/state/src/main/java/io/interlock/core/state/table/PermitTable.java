@@ -19,6 +19,7 @@ import io.interlock.core.topology.SectionSet;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -124,9 +125,14 @@ public final class PermitTable {
         return permits.getValues();
     }
 
+    /** Returns the DISPATCHED and IN_DOUBT permits, oldest first. */
     public List<TrackedPermit> getPermitsInField() {
-        return getPermits().stream()
-                .filter(tracked -> tracked.getPermit().state().isInField())
+        return devicesInField.values().stream()
+                .flatMapToInt(IntList::intStream)
+                .distinct()
+                .mapToObj(this::getPermitsInField)
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingLong(tracked -> tracked.getPermit().networkVersion()))
                 .toList();
     }
 
@@ -275,7 +281,7 @@ public final class PermitTable {
                 // The order determines that of events, and a snapshot does not store the order of dispatch.
                 devices.sort(null);
             }
-            devicesInField.put(station, devices);
+            devicesInField.compute(station, (key, previousDevices) -> devices.isEmpty() ? null : devices);
         }
         if (previous != null) {
             quota.removeElement(permit.holder(), estimateBytes(previous));
