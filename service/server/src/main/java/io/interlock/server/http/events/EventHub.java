@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -97,7 +98,7 @@ public final class EventHub implements AutoCloseable {
                         Consistency.LINEARIZABLE,
                         state -> validateSubscription(state, subscriber, after))
                 .thenCompose(incarnation -> service.queryArchive(subscriber.user, Archive::getLastVersion)
-                        .thenAccept(lastVersion ->
+                        .thenCompose(lastVersion ->
                                 addSubscriber(subscriber, incarnation, after == null ? lastVersion : after.version())));
     }
 
@@ -117,7 +118,7 @@ public final class EventHub implements AutoCloseable {
         return state.getIncarnation();
     }
 
-    private void addSubscriber(Subscriber subscriber, long incarnation, long cursor) {
+    private CompletionStage<Void> addSubscriber(Subscriber subscriber, long incarnation, long cursor) {
         subscriber.incarnation = incarnation;
         subscriber.cursor = cursor;
         subscriber.response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, MEDIA_TYPE);
@@ -127,12 +128,14 @@ public final class EventHub implements AutoCloseable {
         }
         subscriber.isWritePending = true;
         subscribers.add(subscriber);
-        subscriber
+        return subscriber
                 .writeEvents(List.of(Buffer.buffer(EventId.formatField(incarnation, cursor) + "\n")))
                 .onSuccess(ignored -> {
                     hasNewSubscriber = true;
                     LockSupport.unpark(thread);
-                });
+                })
+                .otherwiseEmpty()
+                .toCompletionStage();
     }
 
     private void runRounds() {
@@ -235,7 +238,7 @@ public final class EventHub implements AutoCloseable {
     /** Writes the next batch of logged events, with the state and the heartbeat once in each round. */
     private void publishTo(Subscriber subscriber, Publication current) {
         if (subscriber.types.contains(EventType.STATION) && !current.view().hasStation(subscriber.station)) {
-            subscriber.response.end();
+            subscriber.endStream();
             return;
         }
         if (!subscriber.checkAuthorization()) {

@@ -3,9 +3,12 @@ package io.interlock.server.http.events;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.server.http.routing.Exchange;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.http.HttpServerRequestInternal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +33,7 @@ final class Subscriber {
     volatile boolean isWritePending;
 
     private long liveUntilNs = startNs;
+    private final Context context;
     private final Supplier<CompletableFuture<?>> authorizer;
     private CompletableFuture<?> authorization;
 
@@ -43,6 +47,7 @@ final class Subscriber {
         station = types.contains(EventType.STATION) ? exchange.getParameter("station") : "";
         user = exchange.getUser().name();
         response = exchange.request().response();
+        context = ((HttpServerRequestInternal) exchange.request()).context();
         authorizer = exchange.authorizer();
         authorization = authorizer.get();
     }
@@ -60,7 +65,7 @@ final class Subscriber {
             return false;
         }
         if (authorization.isCompletedExceptionally()) {
-            response.end();
+            endStream();
             return false;
         }
         return true;
@@ -87,12 +92,32 @@ final class Subscriber {
                 && (lastRound != publication.round() || cursor < publication.lastVersion());
     }
 
-    /** Writes {@code parts}, of which the last must not be empty. */
+    /**
+     * Writes {@code parts}, of which the last must not be empty. It uses the connection's thread, because Vert.x fails an
+     * assertion if another thread writes while the connection closes.
+     */
     Future<Void> writeEvents(List<Buffer> parts) {
         isWritePending = true;
-        parts.subList(0, parts.size() - 1).stream()
-                .filter(part -> part.length() > 0)
-                .forEach(response::write);
-        return response.write(parts.getLast()).andThen(result -> isWritePending = false);
+        Promise<Void> promise = Promise.promise();
+        context.runOnContext(ignored -> {
+            if (isClosed()) {
+                promise.fail("the stream is closed");
+                return;
+            }
+            parts.subList(0, parts.size() - 1).stream()
+                    .filter(part -> part.length() > 0)
+                    .forEach(response::write);
+            response.write(parts.getLast()).onComplete(promise);
+        });
+        return promise.future().andThen(result -> isWritePending = false);
+    }
+
+    void endStream() {
+        isWritePending = true;
+        context.runOnContext(ignored -> {
+            if (!isClosed()) {
+                response.end();
+            }
+        });
     }
 }
