@@ -6,6 +6,7 @@ import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
@@ -51,24 +52,15 @@ record DisconnectorDuty(int device, int node1, int node2, Frame before) {
                 anyOf(isEnergized.apply(node1), isEnergized.apply(node2)));
     }
 
-    /** A live sensor that no source reaches before the command acts as a source. */
+    /** A live sensor at the terminal {@code node} acts as a source, unless one reaches it before the command. */
     private Formula reachesSourceOr(int node, int features) {
         Frame open = getOpenFrame();
-        return anyOf(
-                open.reaches(node, SOURCE | features),
-                allOf(open.reaches(node, LIVE_SENSOR), not(isSuppliedThroughDevice(node))));
-    }
-
-    /** Whether a source reaches {@code node} before the command, given that none does with the disconnector open. */
-    private Formula isSuppliedThroughDevice(int node) {
-        Frame open = getOpenFrame();
-        if (open.equals(before)) {
-            return Formula.of(false);
-        }
-        Formula crossesDevice = (node == node1 || node == node2)
-                ? open.reaches(node == node1 ? node2 : node1, SOURCE)
-                : matchEitherSide((near, far) -> allOf(open.connects(node, near), open.reaches(far, SOURCE)));
-        // The two sides are then separate, so only the disconnector itself can join its terminals.
-        return allOf(crossesDevice, before.withView(View.SWITCHES_ONLY).connects(node1, node2));
+        return open.equals(before)
+                ? open.reaches(node, VOLTAGE | features)
+                : anyOf(
+                        open.reaches(node, SOURCE | features),
+                        allOf(
+                                open.reaches(node, LIVE_SENSOR),
+                                not(open.reaches(node == node1 ? node2 : node1, SOURCE))));
     }
 }
