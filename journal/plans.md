@@ -60,3 +60,19 @@ Later checks take 17 to 44 ms.
 A client command took 2.6 to 2.8 s, and takes 1.5 to 1.6 s with a class-data archive. `-XX:+AutoCreateSharedArchive` was
 rejected: it keeps the classes of the first run, which is often `--help` or a usage error. The launcher instead keeps the archive
 of the first successful query, which takes 3 to 4 s longer once.
+
+## The order of breakers
+
+Openings were ranked only by the loads that they lose. A feeder that shares its load with another busbar loses none, and neither does the
+transformer while that feeder is closed. So the transformer could open first, and the feeder then carried the whole busbar. Closings
+had no order at all. Both now follow an estimate of the impedance to the nearest source (`SourceDistance`).
+
+| Option | Verdict |
+| --- | --- |
+| Open all feeders first | Right, but one override for each feeder instead of one in all |
+| Transformers last | Wrong on the high-voltage busbar, which they would then feed backwards |
+| The widest path by voltage | A feeder and a transformer's secondary have the same voltage, and one step-up transformer flattens all paths |
+| Impedance from typical weights and the voltage | Chosen: one Dijkstra search from each breaker to its nearest source |
+
+A remedy could pass a close by switching off the busbar behind it. It must now leave every busbar and circuit energized that the bare
+command would.

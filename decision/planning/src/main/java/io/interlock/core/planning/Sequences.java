@@ -6,6 +6,8 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.schedule.PlanNote;
 import io.interlock.core.study.NodeGraph;
 import io.interlock.core.study.Study;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -37,13 +39,23 @@ public final class Sequences {
         return true;
     }
 
-    /** Closes all of {@code breakers} or none. If their order fails, those that can synchronize go last. */
+    /** Closes all of {@code breakers} or none, from the sources outward. If that fails, those that can synchronize go last. */
     public static boolean closeBreakers(PlanBuilder plan, IntCollection breakers) {
-        return plan.trySequence(() -> plan.moveDevices(breakers.intStream(), Action.CLOSE))
+        IntList sorted = IntArrayList.toList(sortForClosing(plan.getGraph(), breakers.intStream()));
+        return plan.trySequence(() -> plan.moveDevices(sorted.intStream(), Action.CLOSE))
                 || plan.trySequence(() -> plan.moveDevices(
                         sortDevices(
-                                breakers.intStream(), device -> plan.getGraph().hasSynchroCheck(device) ? 1 : 0),
+                                sorted.intStream(), device -> plan.getGraph().hasSynchroCheck(device) ? 1 : 0),
                         Action.CLOSE));
+    }
+
+    /** Closes as many of {@code breakers} as possible, from the sources outward. */
+    public static boolean closeInAnyOrder(PlanBuilder plan, IntStream breakers) {
+        return moveInAnyOrder(plan, sortForClosing(plan.getGraph(), breakers), Action.CLOSE);
+    }
+
+    private static IntStream sortForClosing(NodeGraph graph, IntStream breakers) {
+        return SourceDistance.sortOutward(graph, breakers.filter(breaker -> !graph.isClosed(breaker)));
     }
 
     /**
@@ -77,19 +89,30 @@ public final class Sequences {
         return graph.getBoundary(region).filter(conducts);
     }
 
-    /** Opens as many of {@code breakers} as possible. Infeeds go before feeders, so that one override covers all loads. */
+    /**
+     * Opens as many of {@code breakers} as possible. The infeeds go first, so that one override covers all loads, and the
+     * strongest of them last, so that no weaker one carries the load meanwhile.
+     */
     public static boolean openBreakers(PlanBuilder plan, IntStream breakers) {
+        NodeGraph graph = plan.getGraph();
         Study study = plan.getStudy();
-        IntUnaryOperator rankByLostLoads = breaker -> {
+        Int2IntMap lostLoadCounts = new Int2IntLinkedOpenHashMap();
+        for (int breaker : breakers.filter(graph::mayConduct).toArray()) {
             int savepoint = study.createSavepoint();
-            long loadCount = study.applyCommand(new Command(breaker, Action.OPEN, false))
-                    .intStream()
-                    .flatMap(plan.getGraph()::getCustomerLoads)
-                    .count();
+            IntList lostNodes = study.applyCommand(new Command(breaker, Action.OPEN, false));
+            lostLoadCounts.put(breaker, (int)
+                    lostNodes.intStream().flatMap(graph::getCustomerLoads).count());
             study.rollBack(savepoint);
-            return loadCount == 0 ? Integer.MIN_VALUE : (int) -loadCount;
-        };
-        return moveInAnyOrder(plan, sortDevices(breakers, rankByLostLoads), Action.OPEN);
+        }
+        IntStream redundant = lostLoadCounts.keySet().intStream().filter(breaker -> lostLoadCounts.get(breaker) == 0);
+        IntStream radial = lostLoadCounts.keySet().intStream().filter(breaker -> lostLoadCounts.get(breaker) > 0);
+        return moveInAnyOrder(
+                plan,
+                IntStream.concat(
+                        SourceDistance.sortInward(graph, redundant),
+                        sortDevices(
+                                SourceDistance.sortOutward(graph, radial), breaker -> -lostLoadCounts.get(breaker))),
+                Action.OPEN);
     }
 
     /** Returns the load-breaking devices that were closed before the step with the index {@code firstStep}, and are open. */
@@ -121,7 +144,7 @@ public final class Sequences {
     /** Closes as many of {@code breakers} as possible, and records why each other one stays open. */
     public static void closeOptionalBreakers(PlanBuilder plan, IntStream breakers) {
         IntList pending = IntArrayList.toList(breakers);
-        if (!closeBreakers(plan, pending) && !moveInAnyOrder(plan, pending.intStream(), Action.CLOSE)) {
+        if (!closeBreakers(plan, pending) && !closeInAnyOrder(plan, pending.intStream())) {
             pending.forEach(breaker -> tryOptionalClose(plan, breaker, () -> plan.moveDevice(breaker, Action.CLOSE)));
         }
     }

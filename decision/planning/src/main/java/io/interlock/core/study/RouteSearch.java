@@ -84,6 +84,11 @@ public final class RouteSearch {
         return hops.get(node).cost();
     }
 
+    /** Returns the cost of the route to the target, or {@link Long#MAX_VALUE} if no target was reached. */
+    public long getTargetCost() {
+        return target == IdIndex.ABSENT ? Long.MAX_VALUE : getCost(target);
+    }
+
     /** Returns the switches of the route to the target; none if no target was reached. */
     public IntStream getSwitchesToTarget() {
         return getRoute(target).stream().filter(Hop::isSwitch).mapToInt(Hop::device);

@@ -44,7 +44,7 @@ final class BayCloser {
                 device -> graph.getTerminals(device).anyMatch(plan.getStudy()::isEnergized) ? 1 : 0));
         disconnectors.forEach(device -> plan.tryWithOverrides(Set.of(), () -> plan.moveDevice(device, Action.CLOSE)));
         if (closesBreakersEarly) {
-            Sequences.moveInAnyOrder(plan, findClosableBreakers(bays), Action.CLOSE);
+            Sequences.closeInAnyOrder(plan, findClosableBreakers(bays));
         }
         for (int device : disconnectors) {
             if (!Sequences.moveUnloaded(plan, device, Action.CLOSE)) {

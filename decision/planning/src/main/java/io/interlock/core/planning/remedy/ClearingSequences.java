@@ -3,6 +3,7 @@ package io.interlock.core.planning.remedy;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.PlanMinimizer;
@@ -16,12 +17,15 @@ import io.interlock.core.rules.Reason;
 import io.interlock.core.schedule.PlanNote;
 import io.interlock.core.study.NodeGraph;
 import io.interlock.core.study.RouteSearch;
+import io.interlock.core.study.Study;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -37,6 +41,9 @@ final class ClearingSequences {
     private final Command command;
     private final int device;
     private final List<Reason> reasons;
+    /** The nodes that have voltage now and would keep it after the command alone. */
+    private final BitSet nodesToKeepEnergized;
+
     private IntPredicate isOwnSwitch;
 
     ClearingSequences(PlanBuilder plan, Command command, List<Reason> reasons) {
@@ -45,6 +52,11 @@ final class ClearingSequences {
         this.reasons = reasons;
         graph = plan.getGraph();
         device = command.device();
+        Study study = plan.getStudy();
+        nodesToKeepEnergized = study.copyEnergizedNodes();
+        int savepoint = study.createSavepoint();
+        study.applyCommand(command).forEach(nodesToKeepEnergized::clear);
+        study.rollBack(savepoint);
         isOwnSwitch = other -> graph.getTerminals(device)
                 .filter(node -> !graph.isJunction(node))
                 .flatMap(graph::getSwitches)
@@ -129,11 +141,22 @@ final class ClearingSequences {
             return false;
         }
         // After an opening, the breaker in series stays open. A breaker that separates a hazard is refused here.
-        Sequences.moveInAnyOrder(
+        Sequences.closeInAnyOrder(
                 plan,
-                Sequences.findOpenedBreakers(plan, 0).filter(breaker -> command.isClose() || !isOwnSwitch(breaker)),
-                Action.CLOSE);
-        return true;
+                Sequences.findOpenedBreakers(plan, 0).filter(breaker -> command.isClose() || !isOwnSwitch(breaker)));
+        return checkVoltageKept();
+    }
+
+    /** Switching off healthy equipment would let almost any command pass, and without its purpose. */
+    private boolean checkVoltageKept() {
+        OptionalInt lostNode = nodesToKeepEnergized.stream()
+                .filter(node -> !plan.getStudy().isEnergized(node))
+                .filter(node -> graph.isJunction(node) || graph.isCircuitTerminal(node))
+                .findFirst();
+        GridModel model = plan.getModel();
+        return lostNode.isEmpty()
+                || plan.reportObstacle("It would leave "
+                        + model.describeSection(model.getNodeSection(lostNode.getAsInt())) + " switched off.");
     }
 
     /** Closes another connection between the terminals: a coupler for a disconnector, or any circuit for a breaker. */

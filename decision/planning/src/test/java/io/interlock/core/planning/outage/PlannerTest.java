@@ -58,6 +58,35 @@ class PlannerTest {
         }
     }
 
+    /** Some loads have feeders from two busbars, and so can carry the supply of one of them. */
+    @Test
+    void neverSuppliesABusbarThroughAFeeder() {
+        SimulatedGrid grid = SimulatedGrid.generateGrid(40, 11);
+        for (OutageTrial.Target target : OutageTrial.sampleTargets(grid.getDefinition(), BUSBAR, 1_000, 5)) {
+            if (target.id().contains(".33.")) {
+                Plan isolation = grid.createPlan(ISOLATE_AND_EARTH, BUSBAR, target.id());
+                executeWithoutBackFeed(grid, isolation);
+                executeWithoutBackFeed(
+                        grid, ScheduleReverser.reverseSchedule(grid.getState(), new Schedule(isolation.steps())));
+                grid.executePlan(isolation);
+                executeWithoutBackFeed(grid, grid.createPlan(RESTORE, BUSBAR, target.id()));
+            }
+        }
+    }
+
+    private static void executeWithoutBackFeed(SimulatedGrid grid, Plan plan) {
+        assertThat(plan.steps()).isNotEmpty();
+        for (int index = 0; index < plan.steps().size(); index++) {
+            grid.executeStep(plan, index);
+            assertThat(grid.listBackFedLoads())
+                    .as(
+                            "after step %d of %s",
+                            index + 1,
+                            plan.steps().stream().map(ScheduleStep::device).toList())
+                    .isEmpty();
+        }
+    }
+
     @Test
     void closesAnOpenCouplerForABusTransfer() {
         SimulatedGrid grid = SimulatedGrid.generateGrid(10, 1);

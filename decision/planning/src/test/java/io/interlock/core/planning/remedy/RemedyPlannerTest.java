@@ -11,6 +11,7 @@ import io.interlock.core.api.TagKind;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
+import io.interlock.core.model.SwitchKind;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.planning.testing.SimulatedGrid;
 import io.interlock.core.rules.Reason;
@@ -21,6 +22,8 @@ import io.interlock.core.schedule.ScheduleStep;
 import io.interlock.core.telemetry.PointValue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** L1 is a tapped line between S1, S2 and S3, which have double busbars. L2 is earthed. */
 class RemedyPlannerTest {
@@ -106,6 +109,37 @@ class RemedyPlannerTest {
                 .buildDefinition());
         grid.silenceStations(List.of("B"));
         assertThat(clearRefusal(CLOSE, "G0")).containsExactly("F0", "G0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"S2", "S4", "S7"})
+    void switchesNothingOffToCloseTowardsASilentStation(String silentStation) {
+        List<ModelDefinition.Switch> lineEnds = grid.getDefinition().lines().stream()
+                .filter(line -> line.nodes().stream().anyMatch(node -> node.startsWith(silentStation + ".")))
+                .flatMap(line -> line.nodes().stream())
+                .flatMap(node -> grid.getDefinition().switches().stream()
+                        .filter(device -> device.id().startsWith(node + ".Q")))
+                .toList();
+        lineEnds.stream()
+                .filter(device -> device.kind() == SwitchKind.BREAKER && device.normalPosition() == Position.CLOSED)
+                .forEach(device -> grid.tripBreakers(device.id()));
+        grid.silenceStations(List.of(silentStation));
+        assertThat(lineEnds).isNotEmpty();
+        for (ModelDefinition.Switch device : grid.getDefinition().switches()) {
+            Remedy remedy = findRemedy(CLOSE, device.id());
+            if (remedy.plan() != null && device.kind() != SwitchKind.EARTHING_SWITCH) {
+                assertThat(listIds(
+                                remedy.plan().sideEffects(),
+                                PlanNote.Kind.LOAD_LOST,
+                                PlanNote.Kind.EQUIPMENT_DEENERGIZED))
+                        .as(
+                                "%s",
+                                remedy.plan().steps().stream()
+                                        .map(step -> step.action() + " " + step.device())
+                                        .toList())
+                        .isEmpty();
+            }
+        }
     }
 
     @Test

@@ -71,6 +71,10 @@ final class RestorableLoadSearch {
     }
 
     private Set<String> floodNodes(Stream<String> start, Predicate<Switch> conducts, Set<String> excludedNodes) {
+        return floodNodes(start, listNeighbors(model, conducts), excludedNodes);
+    }
+
+    static Map<String, List<String>> listNeighbors(ModelDefinition model, Predicate<Switch> conducts) {
         Map<String, List<String>> neighbors = new HashMap<>();
         Stream.concat(
                         Stream.concat(model.lines().stream(), model.transformers().stream())
@@ -80,6 +84,11 @@ final class RestorableLoadSearch {
                                 .map(device -> List.of(device.node1(), device.node2())))
                 .forEach(ends -> ends.forEach(end ->
                         neighbors.computeIfAbsent(end, key -> new ArrayList<>()).addAll(ends)));
+        return neighbors;
+    }
+
+    static Set<String> floodNodes(
+            Stream<String> start, Map<String, List<String>> neighbors, Set<String> excludedNodes) {
         Set<String> reached = new HashSet<>();
         ArrayDeque<String> queue = new ArrayDeque<>(start.toList());
         while (!queue.isEmpty()) {

@@ -79,6 +79,28 @@ public final class SimulatedGrid {
                 .collect(Collectors.toSet());
     }
 
+    /** Returns the live loads whose every path to a source leads through the node of another load. */
+    public Set<String> listBackFedLoads() {
+        Set<String> loadNodes = definition.loads().stream()
+                .filter(load -> !load.shunt())
+                .map(ModelDefinition.Load::node)
+                .collect(Collectors.toSet());
+        Map<String, List<String>> neighbors =
+                RestorableLoadSearch.listNeighbors(definition, device -> physics.isClosed(getIndex(device.id())));
+        loadNodes.forEach(neighbors::remove);
+        Set<String> supplied = RestorableLoadSearch.floodNodes(
+                definition.sources().stream().map(ModelDefinition.Source::node), neighbors, Set.of());
+        return definition.loads().stream()
+                .filter(load -> !load.shunt() && isLive(load.node()) && !supplied.contains(load.node()))
+                .map(ModelDefinition.Load::id)
+                .collect(Collectors.toSet());
+    }
+
+    /** Runs one step of {@code plan}. */
+    public void executeStep(Plan plan, int index) {
+        completeCommand(dispatchStep(plan.steps(), plan.overrides(), index));
+    }
+
     public Set<String> listAbnormalSwitches() {
         List<ModelDefinition.Switch> switches = definition.switches();
         return IntStream.range(0, switches.size())
