@@ -120,7 +120,9 @@ public final class ActivationAgent implements ConnectionListener {
     }
 
     private void checkSilence() {
-        if (phase == Phase.ACTIVE && loop.getMonotonicTimeNs() - lastAsduNs > SILENCE_TIMEOUT_NS) {
+        if (channel != null && channel.isBlockingStation()) {
+lastAsduNs = loop.getMonotonicTimeNs();
+} else if (phase == Phase.ACTIVE && loop.getMonotonicTimeNs() - lastAsduNs > SILENCE_TIMEOUT_NS) {
             setPhase(Phase.SILENT);
         }
     }

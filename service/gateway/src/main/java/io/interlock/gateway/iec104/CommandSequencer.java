@@ -1,5 +1,8 @@
 package io.interlock.gateway.iec104;
 
+import org.jspecify.annotations.Nullable;
+
+
 import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.gateway.iec104.SwitchOperation.Phase;
@@ -35,7 +38,7 @@ final class CommandSequencer {
     }
 
     /** Accepts a command of this connection's epoch. A duplicate only repeats the status. */
-    void submitCommand(FieldCommand command, long operatingTimeMs, StationReadings station) {
+    void submitCommand(FieldCommand command, long operatingTimeMs, @Nullable CommandFrames scadaFrames, StationReadings station) {
         SwitchOperation known = operationsByPermit.get(command.permitId());
         if (known != null) {
             known.repeatStatus();
@@ -48,7 +51,7 @@ final class CommandSequencer {
                             false,
                             "the gateway no longer has a record of the command");
         } else {
-            SwitchOperation operation = new SwitchOperation(command, operatingTimeMs, station, sender);
+            SwitchOperation operation = new SwitchOperation(command, operatingTimeMs, scadaFrames, station, sender);
             operationsByPermit.put(command.permitId(), operation);
             if (operationsByPermit.size() > MAX_OPERATIONS) {
                 SwitchOperation evicted = operationsByPermit.sequencedValues().removeFirst();

@@ -1,5 +1,8 @@
 package io.interlock.gateway.iec104;
 
+import org.jspecify.annotations.Nullable;
+
+
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.transport.EventLoop;
@@ -22,8 +25,10 @@ public interface ConnectionListener {
     /** Receives every ASDU. {@code isOwnResponse} is true if it answers a request that the gateway originated. */
     default void onAsdu(byte[] asdu, boolean isOwnResponse) {}
 
-    /** Receives each delivery of a command that names this connection's epoch. */
-    default void onCommand(FieldCommand command) {}
+    /** Receives each delivery of a command that names this connection's epoch, and returns its frames if a SCADA sent it. */
+default @Nullable CommandFrames onCommand(FieldCommand command) {
+return null;
+}
 
     default void onClose(boolean isClosedByStation) {}
 }

@@ -1,5 +1,8 @@
 package io.interlock.gateway.iec104;
 
+import io.interlock.iec104.asdu.Cause;
+
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -36,13 +39,17 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private final Outstation outstation;
     private final List<StationMonitor> monitors;
     private final ConnectionListener listener;
-    private final ClusterView clusterAtOpen;
+    
     private final long epoch;
     private final long clockOriginNs;
     private final LinkLayer link;
     private final DataTransfer transfer;
     private final EventAcknowledger acknowledger;
-    private @Nullable Long startRequestTimeNs;
+    
+/** The cluster for which this epoch holds. A proxy's connection can open before the gateway has a catalog. */
+private ClusterView cluster;
+
+private @Nullable Long startRequestTimeNs;
 
     Iec104Connection(
             DriverContext context,
@@ -56,7 +63,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         this.outstation = outstation;
         this.monitors = monitors;
         this.listener = listener;
-        clusterAtOpen = context.cluster().get();
+        cluster = context.cluster().get();
         epoch = driver.random().nextLong();
         clockOriginNs = loop.getMonotonicTimeNs();
         link = new LinkLayer(
@@ -82,9 +89,9 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     @Override
     protected void handleTimer(long nowNs) {
-        checkCluster();
-        acknowledger.updateLimit(nowNs);
-        if (acknowledger.isBlockingStation()) {
+        checkCluster(nowNs);
+acknowledger.updateLimit(nowNs);
+        if (isBlockingStation()) {
             transfer.restartPollTimeouts(nowNs);
         }
         link.checkTimers(nowNs);
@@ -105,9 +112,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
             acknowledger.acceptFrame(nowNs);
             listener.onAsdu(asduBytes, isOwnResponse);
         } else if (!wasStarted && link.isStarted()) {
-            monitors.stream()
-                    .filter(monitor -> isInModel(monitor, clusterAtOpen))
-                    .forEach(monitor -> startStation(monitor, nowNs));
+            startStations(nowNs);
             listener.onStart();
         }
         transfer.sendDueRequests(loop.getMonotonicTimeNs());
@@ -117,9 +122,8 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     protected void handleCommand(DeliverCommand delivery, long nowNs) {
         FieldCommand command = delivery.command();
         // Any other command belongs to the other gateway's connection, or to one that has ended.
-        if (command.stationEpoch() == epoch && command.incarnation() == clusterAtOpen.incarnation()) {
-            listener.onCommand(command);
-            transfer.submitCommand(command, delivery.getOperatingTimeBoundMs());
+        if (command.stationEpoch() == epoch && command.incarnation() == cluster.incarnation()) {
+            transfer.submitCommand(command, delivery.getOperatingTimeBoundMs(), listener.onCommand(command));
             transfer.sendDueRequests(nowNs);
         }
     }
@@ -169,12 +173,22 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     @Override
     public void relayInterrogation(byte[] asdu) {
-        if (transfer.tryReplaceNextPoll(requireNonNull(AsduCodec.decodeAsdu(asdu)))) {
-            scheduleTimer(0);
-        } else {
-            relayAsdu(asdu);
-        }
-    }
+        if (transfer.acceptRelayedInterrogation(requireNonNull(AsduCodec.decodeAsdu(asdu)), loop.getMonotonicTimeNs())) {
+scheduleTimer(0);
+} else {
+relayAsdu(asdu);
+}
+}
+
+@Override
+public boolean hasWaitingInterrogation() {
+return transfer.hasWaitingInterrogation();
+}
+
+@Override
+public boolean isBlockingStation() {
+return acknowledger.isBlockingStation();
+}
 
     @Override
     public boolean isWindowOpen() {
@@ -199,33 +213,48 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     /** Returns true if the ASDU answers a request that the gateway originated. */
     private boolean acceptAsdu(byte[] asduBytes, long nowNs) {
         Asdu asdu = AsduCodec.decodeAsdu(asduBytes);
-        if (asdu == null) {
-            return transfer.isOwnReply(AsduCodec.readCommonAddress(asduBytes), AsduCodec.readCause(asduBytes));
-        }
-        if (asdu.type().isProcessValue()) {
-            countUpdates(asdu.objects().size());
-        }
-        return !asdu.isTest() && transfer.acceptAsdu(asdu, nowNs);
-    }
+int cause = AsduCodec.readCause(asduBytes);
+boolean isOwnReply = Cause.isInterrogated(cause) && transfer.acceptReplyHeader(AsduCodec.readCommonAddress(asduBytes), cause, nowNs);
+if (asdu == null) {
+return isOwnReply;
+}
+if (asdu.type().isProcessValue()) {
+countUpdates(asdu.objects().size());
+}
+return (!asdu.isTest() && transfer.acceptAsdu(asdu, nowNs)) || isOwnReply;
+}
 
-    private void startStation(StationMonitor monitor, long nowNs) {
+private void startStations(long nowNs) {
+monitors.stream().filter(monitor -> isInModel(monitor, cluster)).forEach(monitor -> startStation(monitor, nowNs));
+}
+
+private void startStation(StationMonitor monitor, long nowNs) {
         ChangeStream.Header header = new ChangeStream.Header(
                 monitor.getStation().getId(),
-                epoch,
-                clusterAtOpen.incarnation(),
+                epoch, cluster.incarnation(),
                 true,
                 monitor.getStation().settings().getMaxCommandDelayMs());
         transfer.addStation(
                 new StationReadings(monitor, (sequence, image) -> startStream(header, sequence, image)), nowNs);
     }
 
-    private void checkCluster() {
-        ClusterView cluster = context.cluster().get();
-        if (cluster.incarnation() != clusterAtOpen.incarnation()) {
+    private void checkCluster(long nowNs) {
+ClusterView latest = context.cluster().get();
+if (!cluster.hasCatalog()) {
+// The reply to the SCADA's interrogation would otherwise count for the first poll.
+if (latest.hasCatalog() && !transfer.isRelayingInterrogation(nowNs)) {
+cluster = latest;
+if (link.isStarted()) {
+startStations(nowNs);
+}
+}
+return;
+}
+if (latest.incarnation() != cluster.incarnation()) {
             throw new InvalidInputException("the cluster has a new incarnation, which needs a new epoch");
         }
         for (StationMonitor monitor : monitors) {
-            if (isInModel(monitor, cluster) != isInModel(monitor, clusterAtOpen)) {
+            if (isInModel(monitor, latest) != isInModel(monitor, cluster)) {
                 throw new InvalidInputException("a model update added or removed station '"
                         + monitor.getStation().getId() + "'");
             }

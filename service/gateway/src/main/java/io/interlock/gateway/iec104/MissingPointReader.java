@@ -30,6 +30,7 @@ final class MissingPointReader {
 
     private final RequestSender sender;
     private final int commonAddress;
+private final int originatorAddress;
     private final Deque<Integer> unsentAddresses = new ArrayDeque<>();
     private final Set<Integer> outstandingAddresses = new LinkedHashSet<>();
     private final Map<Integer, Long> overdueSendTimesNs = new HashMap<>();
@@ -37,7 +38,8 @@ final class MissingPointReader {
     private final Map<Integer, Integer> relayedCountsByAddress = new HashMap<>();
     private long lastProgressNs;
 
-    MissingPointReader(RequestSender sender, int commonAddress) {
+    MissingPointReader(RequestSender sender, int commonAddress, int originatorAddress) {
+this.originatorAddress = originatorAddress;
         this.sender = sender;
         this.commonAddress = commonAddress;
     }
@@ -81,7 +83,7 @@ final class MissingPointReader {
                     AsduType.C_RD_NA_1,
                     Cause.REQUESTED,
                     commonAddress,
-                    List.of(new InformationObject(address, 0, 0, 0))));
+                    List.of(new InformationObject(address, 0, 0, 0))).withOriginatorAddress(originatorAddress));
         }
         return unsentAddresses.isEmpty() && outstandingAddresses.isEmpty();
     }

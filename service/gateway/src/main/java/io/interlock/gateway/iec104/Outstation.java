@@ -1,5 +1,9 @@
 package io.interlock.gateway.iec104;
 
+import java.util.stream.Collectors;
+import io.interlock.iec104.pointlist.PointList;
+
+
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.InvalidInputException;
@@ -30,7 +34,8 @@ public record Outstation(List<ConfiguredStation> stations, LinkParameters defaul
         }
         if (stations.size() > 1) {
             checkObjectAddresses(stations);
-        }
+stations.stream().flatMap(station -> station.points().stream()).collect(Collectors.groupingBy(PointAddress::commonAddress)).values().forEach(PointList::checkPassThroughRows);
+}
     }
 
     private record StationPair(Iec104Station first, Iec104Station second) {
@@ -81,7 +86,8 @@ public record Outstation(List<ConfiguredStation> stations, LinkParameters defaul
         pair.requireEqual("interrogationTermination", Iec104Station::expectsInterrogationTermination);
         pair.requireEqual(
                 "interrogationIntervalMs", settings -> requireNonNullElse(settings.interrogationIntervalMs(), 0));
-        pair.requireEqual("readMissingPoints", Iec104Station::readsMissingPoints);
+        pair.requireEqual("originatorAddress", Iec104Station::getOriginatorAddress);
+pair.requireEqual("readMissingPoints", Iec104Station::readsMissingPoints);
     }
 
     private static void checkObjectAddresses(List<ConfiguredStation> stations) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * connection is trusted: a late one would otherwise count for a later request.
  */
 final class Poller {
-    /** Shortly after TCP's retransmission at about 6 s. The next one, at 13 s, would delay the recovery from a partition. */
+    /** Without any reply data. Shortly after TCP's retransmission at about 6 s. The next one, at 13 s, would delay the recovery from a partition. */
     private static final long TIMEOUT_NS = SECONDS.toNanos(8);
 
     /** After this much silence, a reply is diagnosed as unterminated instead of slow. */
@@ -74,7 +74,7 @@ final class Poller {
         this.settings = settings;
         this.schedule = schedule;
         this.completionListener = completionListener;
-        reader = new MissingPointReader(sender, commonAddress);
+        reader = new MissingPointReader(sender, commonAddress, settings.getOriginatorAddress());
         lastCompletionNs = nowNs;
     }
 
@@ -110,7 +110,24 @@ final class Poller {
         timeoutStartNs = nowNs;
     }
 
-    boolean isResponsive(long nowNs) {
+    boolean isOutstanding() {
+return phase == Phase.REQUESTED || phase == Phase.CONFIRMED;
+}
+
+/** Returns true if the outstanding poll is the interrogation of another master. */
+boolean isRelaying() {
+return isRelayed && isOutstanding();
+}
+
+boolean hasWaitingRelayedRequest() {
+return waitingRelayedRequest != null;
+}
+
+long getSendTimeNs() {
+return schedule.getSendTimeNs();
+}
+
+boolean isResponsive(long nowNs) {
         return nowNs - lastCompletionNs <= MAX_AGE_NS;
     }
 
@@ -148,7 +165,6 @@ final class Poller {
             return isTermination && isOwnReplyCause(responseQualifier);
         }
         lastResponseNs = nowNs;
-        boolean isOutstanding = phase == Phase.REQUESTED || phase == Phase.CONFIRMED;
         // The previous poll may have ended before its termination arrived.
         boolean isLateTermination = isTermination
                 && phase != Phase.CONFIRMED
@@ -156,9 +172,9 @@ final class Poller {
         if (isLateTermination) {
             return isOwnReplyCause(qualifier);
         }
-        if (isOutstanding && response.isRejection()) {
+        if (isOutstanding() && response.isRejection()) {
             acceptRejection(response, nowNs);
-        } else if (isOutstanding && isTermination) {
+        } else if (isOutstanding() && isTermination) {
             earlyValues.forEach((object, value) -> applyReply(object, value, nowNs));
             endReply(nowNs);
         } else if (phase == Phase.REQUESTED && response.cause() == Cause.ACTIVATION_CONFIRMATION) {
@@ -193,10 +209,10 @@ final class Poller {
         return isPreviousReply ? cause == previousQualifier && !isPreviousRelayed : cause == qualifier && !isRelayed;
     }
 
-    /** Applies monitoring data, and returns true if it answers a request that the gateway originated. */
+    /** Applies monitoring data, and returns true if it answers a read that the gateway originated. */
     boolean acceptReadings(Asdu asdu, long nowNs) {
         int cause = asdu.cause();
-        boolean isOwnResponse = isOwnReplyCause(cause);
+        boolean isOwnResponse = false;
         boolean isEvent = Cause.isEvent(cause);
         if (cause == qualifier) {
             lastResponseNs = nowNs;
@@ -253,8 +269,8 @@ final class Poller {
         isPreviousRelayed = isRelayed;
         isRelayed = waitingRelayedRequest != null;
         Asdu request = requireNonNullElse(
-                waitingRelayedRequest, Asdu.createInterrogation(commonAddress, settings.getInterrogationQualifier()));
-        waitingRelayedRequest = null;
+                waitingRelayedRequest, Asdu.createInterrogation(commonAddress, settings.getInterrogationQualifier()).withOriginatorAddress(settings.getOriginatorAddress()));
+waitingRelayedRequest = null;
         qualifier = request.objects().getFirst().value();
         isDiscarded = false;
         isPublished = false;

@@ -21,5 +21,11 @@ public interface StationChannel {
      */
     void relayInterrogation(byte[] asdu);
 
-    void close(String reason);
+    /** Returns true if an interrogation of another master still waits for a poll to end. */
+boolean hasWaitingInterrogation();
+
+/** Returns true if the outstation may be unable to send, because the gateway withholds an acknowledgement. */
+boolean isBlockingStation();
+
+void close(String reason);
 }

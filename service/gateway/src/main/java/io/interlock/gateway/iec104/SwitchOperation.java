@@ -30,6 +30,9 @@ final class SwitchOperation {
     private final RequestSender sender;
     private final @Nullable PointAddress point;
     private final int address;
+
+/** Null unless the command comes from the SCADA, whose frames the station must check itself. */
+private final @Nullable CommandFrames scadaFrames;
     private Phase phase = Phase.WAITING;
     private long phaseStartMs;
 
@@ -52,7 +55,8 @@ final class SwitchOperation {
         ENDED
     }
 
-    SwitchOperation(FieldCommand command, long operatingTimeMs, StationReadings station, RequestSender sender) {
+    SwitchOperation(FieldCommand command, long operatingTimeMs, @Nullable CommandFrames scadaFrames, StationReadings station, RequestSender sender) {
+this.scadaFrames = scadaFrames;
         this.command = command;
         this.operatingTimeMs = operatingTimeMs;
         this.station = station;
@@ -99,7 +103,7 @@ final class SwitchOperation {
 
     void startHandshake(long nowMs) {
         hasReportedTarget = station.watchPosition(command.device(), isClose());
-        sendActivation(station.getSettings().usesDirectExecute() ? Phase.EXECUTING : Phase.SELECTING, nowMs);
+        sendActivation(usesDirectExecute() ? Phase.EXECUTING : Phase.SELECTING, nowMs);
     }
 
     /** Sends the execute of a confirmed select, or cancels the select at the deadline. */
@@ -111,7 +115,7 @@ final class SwitchOperation {
             } else {
                 abortHandshake(
                         CommandStatus.UNKNOWN,
-                        "the select was not confirmed before the deadline; if that persists, check timeZone, commandTimeTags and directExecute",
+                        "the select was not confirmed before the deadline; if that persists, check " + (scadaFrames == null ? "timeZone, commandTimeTags and directExecute" : "the SCADA's clock"),
                         nowMs);
             }
         } else if (phase == Phase.SELECTED && sender.isWindowOpen()) {
@@ -147,7 +151,7 @@ final class SwitchOperation {
             return false;
         }
         boolean isFirstFrame =
-                isSelect || (phase == Phase.EXECUTING && station.getSettings().usesDirectExecute());
+                isSelect || (phase == Phase.EXECUTING && usesDirectExecute());
         if (!response.isRejection()) {
             if (isSelect) {
                 setPhase(Phase.SELECTED, nowMs);
@@ -193,14 +197,14 @@ final class SwitchOperation {
         }
     }
 
-    private static String describeRejection(Asdu response, boolean isSelect) {
-        String settings = switch (response.cause()) {
+    private String describeRejection(Asdu response, boolean isSelect) {
+String settings = switch (response.cause()) {
             case Cause.UNKNOWN_TYPE -> "commandTimeTags and command_type";
             case Cause.UNKNOWN_COMMON_ADDRESS, Cause.UNKNOWN_OBJECT_ADDRESS -> "the point list and commandTimeTags";
-            default -> "directExecute, commandQualifier and commandTimeTags";
+            default -> "directExecute, commandQualifier, originatorAddress and commandTimeTags";
         };
         return "the station rejected the " + (isSelect ? "select" : "execute") + ": "
-                + Cause.describeRejection(response.cause()) + "; if that persists, check " + settings;
+                + Cause.describeRejection(response.cause()) + "; if that persists, check " + (scadaFrames == null ? settings : "the SCADA's command");
     }
 
     /** A breaker that closes and trips between two polls has executed the command. */
@@ -234,19 +238,27 @@ final class SwitchOperation {
     }
 
     private void sendRequest(int cause, int selectBit) {
+if (scadaFrames != null) {
+sender.sendAsdu((selectBit == 0 ? scadaFrames.execute() : requireNonNull(scadaFrames.select())).createReply(cause, false));
+return;
+}
         Iec104Station settings = station.getSettings();
         AsduType type = requireNonNull(point).commandType().getAsduType(settings.usesCommandTimeTags());
         InformationObject object = new InformationObject(
                 address,
-                selectBit | settings.getCommandQualifierBits() | encodeState(),
+                selectBit | settings.getCommandQualifierBits(point) | encodeState(),
                 0,
                 sender.createTimeTag(settings.getZone()));
-        sender.sendAsdu(Asdu.of(type, cause, point.commonAddress(), List.of(object)));
+        sender.sendAsdu(Asdu.of(type, cause, point.commonAddress(), List.of(object)).withOriginatorAddress(settings.getOriginatorAddress()));
     }
 
     private int encodeState() {
-        return requireNonNull(point).commandType().encodeState(isClose());
-    }
+return scadaFrames == null ? requireNonNull(point).commandType().encodeState(isClose()) : scadaFrames.execute().objects().getFirst().getDoubleState();
+}
+
+private boolean usesDirectExecute() {
+return scadaFrames == null ? station.getSettings().usesDirectExecute(requireNonNull(point)) : scadaFrames.select() == null;
+}
 
     private boolean isClose() {
         return command.action() == Action.CLOSE;

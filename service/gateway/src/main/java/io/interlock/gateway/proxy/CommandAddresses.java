@@ -1,5 +1,11 @@
 package io.interlock.gateway.proxy;
 
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+import java.util.TreeMap;
+import io.interlock.iec104.pointlist.CommandKind;
+
+
 import io.interlock.core.model.Action;
 import io.interlock.gateway.iec104.ConfiguredStation;
 import io.interlock.gateway.iec104.Iec104Station;
@@ -18,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** What the command addresses of one outstation operate. */
 final class CommandAddresses {
     private final Map<List<Integer>, Target> targetsByAddress = new HashMap<>();
-    private final Set<Integer> commonAddresses = new TreeSet<>();
+    private final Map<Integer, List<Iec104Station>> stationsByCommonAddress = new TreeMap<>();
+private final List<Iec104Station> stations = new ArrayList<>();
 
     /** A switch or a pass-through row. */
     record Target(Iec104Station station, PointAddress point, boolean isSynchronizeAddress) {
@@ -26,7 +33,11 @@ final class CommandAddresses {
             return point.type().isSwitch();
         }
 
-        /** Returns what a single or double command does to the switch, or null if its state is not permitted. */
+        boolean isPassedThrough(RawAsdu command) {
+return !isSwitch() && point.options().allowsPassThrough(requireNonNull(CommandKind.findByTypeId(command.getType())));
+}
+
+/** Returns what a single or double command does to the switch, or null if its state is not permitted. */
         @Nullable
         Action decodeAction(RawAsdu command) {
             boolean isSingle =
@@ -43,7 +54,8 @@ final class CommandAddresses {
 
     CommandAddresses(Outstation outstation) {
         for (ConfiguredStation station : outstation.stations()) {
-            commonAddresses.addAll(station.listCommonAddresses());
+            stations.add(station.settings());
+station.listCommonAddresses().forEach(address -> stationsByCommonAddress.computeIfAbsent(address, key -> new ArrayList<>()).add(station.settings()));
             for (PointAddress point : station.points()) {
                 for (int address : point.listCommandAddresses()) {
                     targetsByAddress.put(
@@ -64,6 +76,11 @@ final class CommandAddresses {
     }
 
     Set<Integer> getCommonAddresses() {
-        return commonAddresses;
-    }
+        return stationsByCommonAddress.keySet();
+}
+
+/** Returns the stations that {@code request} may affect: all of the outstation, unless its common address is listed. */
+List<Iec104Station> listStations(RawAsdu request) {
+return stationsByCommonAddress.getOrDefault(request.getCommonAddress(), stations);
+}
 }

@@ -1,5 +1,11 @@
 package io.interlock.gateway.proxy;
 
+import static java.util.Objects.requireNonNull;
+import io.interlock.iec104.asdu.AsduCodec;
+import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.pointlist.CommandKind;
+
+
 import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.asdu.Cause;
 
@@ -7,7 +13,7 @@ import io.interlock.iec104.asdu.Cause;
 final class RawAsdu {
     static final int BROADCAST_ADDRESS = 0xFFFF;
 
-    private static final int HEADER_BYTES = 6;
+    static final int HEADER_BYTES = 6;
     private static final int ELEMENT_OFFSET = 9;
     private static final int CAUSE_OFFSET = 2;
     private static final int COMMON_ADDRESS_OFFSET = 4;
@@ -21,12 +27,12 @@ final class RawAsdu {
         MONITORING,
         /** A single or double command. */
         SWITCH_COMMAND,
-        /** A regulating step or setpoint command. */
+        /** A regulating step, setpoint or bit string command. */
         REGULATING_COMMAND,
         INTERROGATION,
         /** A counter interrogation, read, clock synchronization or test command. */
         SYSTEM_REQUEST,
-        /** A bit string, reset, parameter, file transfer or private type. */
+        /** A reset, parameter, file transfer or private type. */
         OTHER
     }
 
@@ -54,9 +60,11 @@ final class RawAsdu {
     }
 
     Category getCategory() {
-        return switch (getType()) {
-            case 45, 46, 58, 59 -> Category.SWITCH_COMMAND;
-            case 47, 48, 49, 50, 60, 61, 62, 63 -> Category.REGULATING_COMMAND;
+        CommandKind kind = getType() < 45 ? null : CommandKind.findByTypeId(getType());
+if (kind != null) {
+return kind.isSwitchCommand() ? Category.SWITCH_COMMAND : Category.REGULATING_COMMAND;
+}
+return switch (getType()) {
             case 70 -> Category.MONITORING;
             case 100 -> Category.INTERROGATION;
             case 101, 102, 103, 107 -> Category.SYSTEM_REQUEST;
@@ -68,17 +76,29 @@ final class RawAsdu {
         return readNumber(1, 1) & 0x7F;
     }
 
-    /** Returns whether this request has exactly one object, in its count and in its length. */
+    /** Returns true if only the first object has an address, which the others continue. */
+boolean isSequence() {
+return (bytes[1] & 0x80) != 0;
+}
+
+/** Decodes a switch command that {@link #hasSingleObject}. */
+Asdu decodeAsdu() {
+return requireNonNull(AsduCodec.decodeAsdu(bytes));
+}
+
+/** Returns whether this request has exactly one object, in its count and in its length. */
     boolean hasSingleObject() {
         int elementBytes = switch (getType()) {
             case 102 -> 0;
             case 48, 49 -> 3;
-            case 50 -> 5;
+            case 51 -> 4;
+case 50 -> 5;
             case 103 -> 7;
             case 58, 59, 60 -> 8;
             case 107 -> 9;
             case 61, 62 -> 10;
-            case 63 -> 12;
+            case 64 -> 11;
+case 63 -> 12;
             default -> 1;
         };
         return getObjectCount() == 1 && bytes.length == ELEMENT_OFFSET + elementBytes;
@@ -134,11 +154,15 @@ final class RawAsdu {
         return new RawAsdu(copy);
     }
 
-    /** Octets past the end read as 0. */
     private int readNumber(int offset, int byteCount) {
-        int number = 0;
+return (int) readLong(offset, byteCount);
+}
+
+/** Octets past the end read as 0. */
+long readLong(int offset, int byteCount) {
+long number = 0;
         for (int index = 0; index < byteCount && offset + index < bytes.length; index++) {
-            number |= Byte.toUnsignedInt(bytes[offset + index]) << (Byte.SIZE * index);
+            number |= Byte.toUnsignedLong(bytes[offset + index]) << (Byte.SIZE * index);
         }
         return number;
     }

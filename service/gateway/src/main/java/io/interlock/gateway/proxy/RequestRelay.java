@@ -23,7 +23,7 @@ final class RequestRelay {
     private static final int MAX_WAITING_REQUESTS = 256;
     private static final int MAX_RESPONSE_ROUTES = 1_024;
     private static final int MAX_COMMON_ADDRESSES = 64;
-    private static final int LAST_INTERROGATION_GROUP = Asdu.GENERAL_INTERROGATION + 16;
+    
     private static final long MIN_INTERROGATION_PAUSE_MS = 100;
     private static final long MAX_INTERROGATION_PAUSE_MS = 10_000;
 
@@ -55,7 +55,7 @@ final class RequestRelay {
 
     /** Replies carry no request id, so a broadcast becomes one interrogation of each known common address. */
     boolean addInterrogation(ScadaLink link, RawAsdu asdu) {
-        boolean isAccepted = asdu.getCause() == Cause.ACTIVATION && isInterrogationCode(asdu.getQualifier());
+        boolean isAccepted = asdu.getCause() == Cause.ACTIVATION && Cause.isInterrogated(asdu.getQualifier());
         boolean isBroadcast = asdu.getCommonAddress() == RawAsdu.BROADCAST_ADDRESS;
         for (int commonAddress : isBroadcast ? commonAddresses : Set.of(asdu.getCommonAddress())) {
             isAccepted = isAccepted
@@ -81,9 +81,13 @@ final class RequestRelay {
             commonAddresses.add(asdu.getCommonAddress());
         }
         ScadaLink link = null;
-        if (category == RawAsdu.Category.INTERROGATION || isInterrogationCode(asdu.getCause())) {
-            link = interrogation == null ? null : interrogation.link();
-            scheduleNextInterrogation(asdu.isRejection() || asdu.getCause() == Cause.ACTIVATION_TERMINATION);
+        if (category == RawAsdu.Category.INTERROGATION || Cause.isInterrogated(asdu.getCause())) {
+if (interrogation != null) {
+link = interrogation.link();
+boolean hasEnded = category == RawAsdu.Category.INTERROGATION && (asdu.isRejection() || asdu.getCause() == Cause.ACTIVATION_TERMINATION);
+scheduleNextInterrogation(hasEnded);
+interrogation = hasEnded ? null : interrogation;
+}
         } else if (category != RawAsdu.Category.MONITORING) {
             link = linksByRequest.getOrDefault(
                     asdu.getKey(), linksByRequest.get(asdu.getKey().toBroadcast()));
@@ -104,7 +108,10 @@ final class RequestRelay {
                 sendRequest(request);
             }
         }
-        if (!interrogationsByLink.isEmpty() && channel.getStationClockMs() >= nextInterrogationMs) {
+        if (interrogation != null && channel.hasWaitingInterrogation()) {
+interrogationStartMs = channel.getStationClockMs();
+scheduleNextInterrogation(false);
+} else if (!interrogationsByLink.isEmpty() && channel.getStationClockMs() >= nextInterrogationMs) {
             interrogationStartMs = channel.getStationClockMs();
             scheduleNextInterrogation(false);
             interrogation = pollRequest(interrogationsByLink);
@@ -149,8 +156,4 @@ final class RequestRelay {
         return request;
     }
 
-    /** The qualifier of an interrogation equals the cause of its reply. */
-    private static boolean isInterrogationCode(int code) {
-        return code >= Asdu.GENERAL_INTERROGATION && code <= LAST_INTERROGATION_GROUP;
     }
-}

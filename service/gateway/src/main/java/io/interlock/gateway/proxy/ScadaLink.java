@@ -20,7 +20,8 @@ final class ScadaLink {
     private final LinkLayer link;
     private final Deque<Entry> queued = new ArrayDeque<>();
     private final Deque<Entry> unacknowledged = new ArrayDeque<>();
-    private int queuedObjectCount;
+    private final UnsentValues unsentValues = new UnsentValues();
+private int queuedObjectCount;
 
     ScadaLink(EventLoop loop, Connection connection, LinkParameters parameters, EventBuffer events) {
         this.loop = loop;
@@ -64,12 +65,20 @@ final class ScadaLink {
         sendEntry(new Entry(asdu, Entry.UNBUFFERED));
     }
 
-    /** Closes the connection instead of skipping an entry, so that the SCADA knows that it must interrogate. */
+    /** Sends the values in {@code reply} to a poll of the gateway that the SCADA would otherwise miss. */
+void sendUnsentValues(RawAsdu reply) {
+if (link.isStarted()) {
+unsentValues.selectUnsent(reply).forEach(this::sendAsdu);
+}
+}
+
+/** Closes the connection instead of skipping an entry, so that the SCADA knows that it must interrogate. */
     void sendEntry(Entry entry) {
         if (queuedObjectCount >= MAX_QUEUED_OBJECTS) {
             connection.close(MAX_QUEUED_OBJECTS + " information objects wait for the SCADA's acknowledgement");
         } else if (link.isStarted()) {
-            queued.add(entry);
+            unsentValues.recordSent(entry.asdu());
+queued.add(entry);
             queuedObjectCount += entry.countObjects();
             sendQueuedEntries();
         }

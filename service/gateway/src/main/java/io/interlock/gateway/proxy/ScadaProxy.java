@@ -1,5 +1,8 @@
 package io.interlock.gateway.proxy;
 
+import io.interlock.gateway.iec104.CommandFrames;
+
+
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.ControlCharacters;
@@ -46,13 +49,10 @@ public final class ScadaProxy implements ConnectionListener {
     private final TokenBuckets<ScadaProxy> logTokens = new TokenBuckets<>(1, 10);
     private @Nullable StationChannel channel;
     private @Nullable RequestRelay relay;
-    private long eventCount;
+    private ExecutedCommands executedCommands = new ExecutedCommands();
+private long eventCount;
 
-    /**
-     * What the sessions of one proxy share.
-     *
-     * @param isShadow whether every station of the outstation is in shadow mode
-     */
+    /** What the sessions of one proxy share. */
     record Context(
             EventLoop loop,
             ProxyClient client,
@@ -60,7 +60,6 @@ public final class ScadaProxy implements ConnectionListener {
             ProxyMetrics metrics,
             CommandAddresses addresses,
             LinkParameters linkParameters,
-            boolean isShadow,
             Supplier<String> requestIdGenerator) {}
 
     /** What the proxies of one gateway share. All components are thread-safe. */
@@ -80,8 +79,7 @@ public final class ScadaProxy implements ConnectionListener {
                 environment.metrics(),
                 new CommandAddresses(outstation),
                 outstation.getLinkParameters(),
-                outstation.stations().stream()
-                        .allMatch(station -> station.settings().isShadow()),
+                
                 () -> requestIdPrefix + requestCount.incrementAndGet());
         outstation.listProxyAddresses().forEach(address -> buffersByAddress.put(address, new EventBuffer()));
         activation.setHandoverListener(this::discardEvents);
@@ -98,6 +96,7 @@ public final class ScadaProxy implements ConnectionListener {
     @Override
     public void onConnect(StationChannel newChannel) {
         channel = newChannel;
+executedCommands = new ExecutedCommands();
         relay = new RequestRelay(
                 newChannel, context.linkParameters(), context.addresses().getCommonAddresses());
         context.activation().onConnect(newChannel);
@@ -115,18 +114,19 @@ public final class ScadaProxy implements ConnectionListener {
     public void onAsdu(byte[] bytes, boolean isOwnResponse) {
         context.activation().onAsdu(bytes, isOwnResponse);
         RequestRelay currentRelay = requireNonNull(relay);
-        if (!isOwnResponse) {
-            RawAsdu asdu = new RawAsdu(bytes);
-            if (!currentRelay.routeResponse(asdu) && isMonitoringData(asdu)) {
-                publishEvent(asdu);
-            }
-        }
+        RawAsdu asdu = new RawAsdu(bytes);
+if (isOwnResponse) {
+sessions.forEach(session -> session.getLink().sendUnsentValues(asdu));
+} else if (!currentRelay.routeResponse(asdu) && isMonitoringData(asdu)) {
+publishEvent(asdu);
+}
         currentRelay.sendDueRequests();
     }
 
     @Override
-    public void onCommand(FieldCommand command) {
-        sessions.forEach(session -> session.getCommands().acceptDelivery(command));
+    public @Nullable CommandFrames onCommand(FieldCommand command) {
+sessions.forEach(session -> session.getCommands().acceptDelivery(command));
+return executedCommands.findFrames(command);
     }
 
     @Override
@@ -143,8 +143,8 @@ public final class ScadaProxy implements ConnectionListener {
     }
 
     private void publishEvent(RawAsdu asdu) {
-        // Cyclic and background values are sent again anyway, and would displace events.
-        boolean isBuffered = asdu.getCause() >= Cause.SPONTANEOUS;
+        // Cyclic, background and interrogated values are sent again anyway, and would displace events.
+        boolean isBuffered = asdu.getCause() >= Cause.SPONTANEOUS && !Cause.isInterrogated(asdu.getCause());
         EventBuffer.Entry entry = new EventBuffer.Entry(asdu, isBuffered ? ++eventCount : EventBuffer.Entry.UNBUFFERED);
         if (isBuffered) {
             for (EventBuffer buffer : buffersByAddress.values()) {
@@ -223,7 +223,7 @@ public final class ScadaProxy implements ConnectionListener {
                     || !(activation.isActivated() || activation.canActivateWithoutLeader())) {
                 connection.close(INACTIVE_REASON);
             } else if (reserveSession()) {
-                session = new ScadaSession(context, connection, events, channel, relay);
+                session = new ScadaSession(context, connection, events, channel, relay, executedCommands);
                 sessions.add(session);
                 context.metrics().connections().incrementAndGet();
             } else {

@@ -1,5 +1,9 @@
 package io.interlock.gateway.proxy;
 
+import java.util.List;
+import io.interlock.gateway.iec104.Iec104Station;
+
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.InvalidInputException;
@@ -48,13 +52,13 @@ final class ScadaSession {
             Connection connection,
             EventBuffer events,
             StationChannel channel,
-            RequestRelay relay) {
+            RequestRelay relay, ExecutedCommands executedCommands) {
         this.proxy = proxy;
         this.connection = connection;
         this.channel = channel;
         this.relay = relay;
         link = new ScadaLink(proxy.loop(), connection, proxy.linkParameters(), events);
-        commands = new SwitchCommands(proxy.loop(), proxy.client(), link::sendAsdu, proxy.requestIdGenerator());
+        commands = new SwitchCommands(proxy.loop(), proxy.client(), link::sendAsdu, proxy.requestIdGenerator(), executedCommands);
         arrivalClock = new ArrivalClock(channel.getStationClockMs());
         timer = proxy.loop().schedulePeriodically(TIMER_INTERVAL_NS, this::checkTimers);
     }
@@ -110,14 +114,18 @@ final class ScadaSession {
     private @Nullable RawAsdu handleRequest(RawAsdu request) {
         Category category = request.getCategory();
         long arrivalMs = arrivalClock.estimateArrivalMs(channel.getStationClockMs());
-        if (proxy.isShadow() && category != Category.INTERROGATION) {
+        List<Iec104Station> stations = proxy.addresses().listStations(request);
+if (stations.stream().allMatch(Iec104Station::isShadow) && category != Category.INTERROGATION) {
             // The mirror of a malformed ASDU would end the outstation's connection, so it must end this one instead.
             AsduCodec.decodeAsdu(request.getBytes());
             return rejectUnless(relayRequest(request, arrivalMs), request);
         }
         if (category == Category.MONITORING || category == Category.OTHER) {
-            return request.createReply(Cause.UNKNOWN_TYPE, true);
-        }
+if (!stations.stream().allMatch(station -> station.isShadow() || station.relaysType(request.getType()))) {
+return request.createReply(Cause.UNKNOWN_TYPE, true);
+}
+return rejectUnless(!request.isTest() && request.getCommonAddress() != RawAsdu.BROADCAST_ADDRESS && relayRequest(request, arrivalMs), request);
+}
         if (request.isTest() || !request.hasSingleObject()) {
             return request.createConfirmation(false);
         }
@@ -137,9 +145,12 @@ final class ScadaSession {
         if (request.getCause() != Cause.ACTIVATION && request.getCause() != Cause.DEACTIVATION) {
             return request.createReply(Cause.UNKNOWN_CAUSE, true);
         }
-        if (!target.isSwitch() || target.station().isShadow()) {
-            return rejectUnless(relayRequest(request, arrivalMs), request);
-        }
+        if (target.station().isShadow() || target.isPassedThrough(request)) {
+return rejectUnless(relayRequest(request, arrivalMs), request);
+}
+if (!target.isSwitch()) {
+return request.createReply(Cause.UNKNOWN_TYPE, true);
+}
         if (request.getCategory() != Category.SWITCH_COMMAND) {
             return request.createReply(Cause.UNKNOWN_OBJECT_ADDRESS, true);
         }

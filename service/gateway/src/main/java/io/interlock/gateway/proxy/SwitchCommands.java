@@ -1,5 +1,8 @@
 package io.interlock.gateway.proxy;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.PermitState;
@@ -23,13 +26,17 @@ final class SwitchCommands {
     /** Exceeds the delivery window, so an execute that is confirmed negatively can no longer be sent. */
     private static final long CONFIRMATION_TIMEOUT_NS = MILLISECONDS.toNanos(PermitRecord.Delivery.WINDOW_MS + 100);
 
-    private static final int MAX_OPERATIONS = 256;
+    /** After this long, an execute no longer belongs to a select whose permit has ended. */
+private static final long ENDED_SELECTION_LIFETIME_NS = SECONDS.toNanos(30);
+
+private static final int MAX_OPERATIONS = 256;
 
     private final EventLoop loop;
     private final ProxyClient client;
     private final Consumer<RawAsdu> replySender;
     private final Supplier<String> requestIdGenerator;
-    private final List<Operation> operations = new ArrayList<>();
+    private final ExecutedCommands executedCommands;
+private final List<Operation> operations = new ArrayList<>();
 
     /** A select until it is executed or deselected, or an execute until it is terminated. */
     private static final class Operation {
@@ -49,7 +56,10 @@ final class SwitchCommands {
         @Nullable
         String selectRequestId;
 
-        /** Of a select: its permit has ended. It is retained so that its execute gets a refusal with the reason. */
+        /** Of a select: its latest repetition. */
+ExecutedCommands.@Nullable Select latestSelect;
+
+/** Of a select: its permit has ended. It is retained so that its execute gets a refusal with the reason. */
         boolean hasEnded;
 
         Operation(String station, RawAsdu asdu, Request.ProxyCommand command) {
@@ -63,7 +73,8 @@ final class SwitchCommands {
     record Arrival(long stationEpoch, long stationClockMs) {}
 
     SwitchCommands(
-            EventLoop loop, ProxyClient client, Consumer<RawAsdu> replySender, Supplier<String> requestIdGenerator) {
+            EventLoop loop, ProxyClient client, Consumer<RawAsdu> replySender, Supplier<String> requestIdGenerator, ExecutedCommands executedCommands) {
+this.executedCommands = executedCommands;
         this.loop = loop;
         this.client = client;
         this.replySender = replySender;
@@ -93,12 +104,13 @@ final class SwitchCommands {
                 .orElse(null);
         boolean isSelect = CommandAddresses.isSelect(asdu);
         if (isSelect && selection != null && !selection.hasEnded) {
-            submitOperation(selection, asdu);
+            selection.latestSelect = new ExecutedCommands.Select(asdu, arrival.stationClockMs());
+submitOperation(selection, asdu);
             return true;
         }
         String permitId = isSelect || selection == null ? null : selection.permitId;
         boolean canStart = (isSelect
-                        || (selections.isEmpty() && target.station().usesDirectExecute()))
+                        || (selections.stream().allMatch(operation -> operation.hasEnded) && target.station().usesDirectExecute(target.point())))
                 && operations.stream().filter(operation -> !operation.hasEnded).count() < MAX_OPERATIONS;
         if (permitId == null && !canStart) {
             return false;
@@ -117,8 +129,13 @@ final class SwitchCommands {
                         permitId,
                         arrival.stationEpoch(),
                         arrival.stationClockMs() + PermitRecord.Delivery.WINDOW_MS));
-        if (selection != null) {
-            confirmOperation(selection, !selection.hasEnded);
+        if (isSelect) {
+operation.latestSelect = new ExecutedCommands.Select(asdu, arrival.stationClockMs());
+} else {
+executedCommands.addCommand(operation.command, selection == null ? null : selection.latestSelect, asdu, arrival.stationClockMs());
+}
+if (selection != null) {
+confirmOperation(selection, !selection.hasEnded);
             operations.remove(selection);
             operation.selectRequestId = selection.command.requestId();
         }
@@ -178,9 +195,10 @@ final class SwitchCommands {
             confirmOperation(operation, !operation.hasEnded);
             if (operation.hasEnded) {
                 client.releaseRequest(operation.command.requestId());
-            }
-        }
-    }
+loop.schedule(ENDED_SELECTION_LIFETIME_NS, () -> operations.remove(operation));
+}
+}
+}
 
     private void confirmOperation(Operation operation, boolean isPositive) {
         operation.timeout.cancel();

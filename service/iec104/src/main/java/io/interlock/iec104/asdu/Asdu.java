@@ -33,7 +33,15 @@ public record Asdu(
         return new Asdu(type, replyCause, isNegativeReply, isTest, originatorAddress, commonAddress, objects);
     }
 
-    /** Some stations omit the negative bit when the cause itself is an error. */
+    public Asdu withOriginatorAddress(int address) {
+return new Asdu(type, cause, isNegative, isTest, address, commonAddress, objects);
+}
+
+public Asdu withObject(InformationObject object) {
+return new Asdu(type, cause, isNegative, isTest, originatorAddress, commonAddress, List.of(object));
+}
+
+/** Some stations omit the negative bit when the cause itself is an error. */
     public boolean isRejection() {
         return isNegative || Cause.isError(cause);
     }

@@ -41,7 +41,7 @@ public final class AsduCodec {
         return buffer.array();
     }
 
-    /** Returns null for a type that is not supported, such as a counter, which a station is free to send. */
+    /** Returns null for what a station is free to send: a type that is not supported, such as a counter, or no object. */
     public static @Nullable Asdu decodeAsdu(byte[] bytes) {
         if (bytes.length < HEADER_BYTES) {
             throw new InvalidInputException(
@@ -55,9 +55,9 @@ public final class AsduCodec {
         int structure = readInt(buffer, 1);
         int objectCount = structure & ~SEQUENCE_BIT;
         boolean isSequence = (structure & SEQUENCE_BIT) != 0;
-        if (objectCount == 0) {
-            throw new InvalidInputException("an ASDU of type " + type + " has no information object");
-        }
+        if (objectCount == 0 && bytes.length <= HEADER_BYTES + ADDRESS_BYTES) {
+return null;
+}
         int expectedLength = computeLength(type, objectCount, isSequence);
         if (bytes.length != expectedLength) {
             throw new InvalidInputException("an ASDU of type " + type + " with " + objectCount + " object(s) has "

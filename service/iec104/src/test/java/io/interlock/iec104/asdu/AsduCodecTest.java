@@ -79,7 +79,7 @@ class AsduCodecTest {
             delimiter = '|',
             value = {
                 "0301|has 2 bytes",
-                "030014000500|no information object",
+                "03001400050001000001|with 0 object(s) has 10 bytes",
                 "03021400050001000001|has 10 bytes, expected 14",
                 "038214000500ffffff0101|exceeds the object address"
             })

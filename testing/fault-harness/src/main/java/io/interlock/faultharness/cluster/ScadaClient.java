@@ -1,5 +1,13 @@
 package io.interlock.faultharness.cluster;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Set;
+import io.interlock.simulator.iec104.OutstationBehavior;
+import io.interlock.simulator.SimulatorConfiguration;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+
 import io.interlock.client.ClusterFile;
 import io.interlock.faultharness.recording.Recorder;
 import io.interlock.faultharness.recording.ScadaCommand;
@@ -8,6 +16,7 @@ import io.interlock.protocol.codec.ModelFiles;
 import io.interlock.simulator.scada.ScadaMaster;
 import io.interlock.simulator.scada.ScadaSystem;
 import io.interlock.transport.NettyNetwork;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Sends commands through the SCADA proxies of a cluster with generated point lists, and records them. Thread-safe. */
@@ -15,14 +24,18 @@ public final class ScadaClient implements AutoCloseable {
     private final ScadaSystem scada;
     private final Recorder recorder;
 
-    public ScadaClient(Path clusterFile, Path modelFile, Recorder recorder) {
+    public ScadaClient(Path clusterFile, Path modelFile, Path fieldDirectory, Recorder recorder) {
         this.recorder = recorder;
         scada = new ScadaSystem(
                 ModelFiles.read(modelFile),
                 NettyNetwork.createPlain(),
                 Json.read(clusterFile, ClusterFile.class).listProxyAddresses(),
-                station -> asdu -> {});
-    }
+                readBehaviors(fieldDirectory.resolve("simulator.json")), station -> asdu -> {});
+}
+
+public boolean requiresSelect(String device) {
+return scada.requiresSelect(device);
+}
 
     public boolean hasDevice(String device) {
         return scada.hasDevice(device);
@@ -42,4 +55,13 @@ public final class ScadaClient implements AutoCloseable {
     public void close() {
         scada.close();
     }
+
+private static Map<String, Set<OutstationBehavior>> readBehaviors(Path simulatorFile) {
+if (!Files.exists(simulatorFile)) {
+return Map.of();
+}
+return Json.read(simulatorFile, SimulatorConfiguration.class).stations().stream()
+.filter(station -> station.iec104() != null)
+.collect(Collectors.toMap(SimulatorConfiguration.HostedStation::id, station -> requireNonNull(station.iec104()).behaviors()));
+}
 }

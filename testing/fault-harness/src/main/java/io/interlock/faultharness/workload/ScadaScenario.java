@@ -41,7 +41,7 @@ final class ScadaScenario {
     /** Selects the opening of closed load-breaking devices, runs {@code action}, and then executes the selections. */
     void runBetweenSelectAndExecute(Runnable action) {
         List<String> selected = context.targets().loadBreakingSwitches.stream()
-                .filter(device -> device.isNormallyClosed() && scada.hasDevice(device.id()))
+                .filter(device -> device.isNormallyClosed() && scada.hasDevice(device.id()) && scada.requiresSelect(device.id()))
                 .map(Grid.Point::id)
                 .limit(MAX_SELECTS)
                 .filter(device -> scada.sendCommand("SELECT", device, false).hasPositiveConfirmation())
@@ -53,12 +53,12 @@ final class ScadaScenario {
     private void operateDevice(String device, boolean isClose) {
         Random random = context.random();
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-            ScadaCommand select = scada.sendCommand("SELECT", device, isClose);
-            if (select.hasNegativeConfirmation() && random.nextInt(4) > 0) {
+            boolean requiresSelect = scada.requiresSelect(device);
+if (requiresSelect && scada.sendCommand("SELECT", device, isClose).hasNegativeConfirmation() && random.nextInt(4) > 0) {
                 return;
             }
             Timing.sleepMs(random.nextInt(1_000));
-            if (random.nextInt(10) == 0) {
+            if (requiresSelect && random.nextInt(10) == 0) {
                 scada.sendCommand("DESELECT", device, isClose);
             }
             scada.sendCommand("EXECUTE", device, isClose);

@@ -1,5 +1,10 @@
 package io.interlock.simulator.scada;
 
+import java.util.Set;
+import io.interlock.simulator.iec104.OutstationBehavior;
+import java.util.Map;
+
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -26,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +51,9 @@ public final class ScadaMaster implements AutoCloseable {
     private final Network network;
     private final List<String> addresses;
     private final PointList.StationAddresses station;
-    private final Consumer<byte[]> asduListener;
+    private final Set<OutstationBehavior> behaviors;
+private final Consumer<byte[]> asduListener;
+private final Map<Asdu, Integer> untaggedRequestCounts = new ConcurrentHashMap<>();
     private volatile @Nullable Session session;
     private volatile boolean isClosed;
     private final AtomicLong lastTimeTagMs = new AtomicLong();
@@ -81,8 +89,8 @@ public final class ScadaMaster implements AutoCloseable {
             EventLoop loop,
             Network network,
             List<String> addresses,
-            PointList.StationAddresses station,
-            Consumer<byte[]> asduListener) {
+            PointList.StationAddresses station, Set<OutstationBehavior> behaviors, Consumer<byte[]> asduListener) {
+this.behaviors = behaviors;
         this.loop = loop;
         this.network = network;
         this.addresses = addresses;
@@ -97,20 +105,26 @@ public final class ScadaMaster implements AutoCloseable {
         return current != null && current.isInterrogated;
     }
 
-    /** Gives each request a distinct time tag, by which its responses and its logged decision are identified. */
+    boolean requiresSelect() {
+return !behaviors.contains(OutstationBehavior.DIRECT_EXECUTE);
+}
+
+/** Gives each request a distinct time tag or else originator address, which identifies its responses and its decision. */
     public Responses sendCommand(Step step, PointAddress point, boolean isClose, boolean synchronize) {
         long timeMs = lastTimeTagMs.updateAndGet(last -> Math.max(last + 1, System.currentTimeMillis()));
         int qualifier =
-                point.commandType().encodeState(isClose) | (step == Step.EXECUTE ? 0 : InformationObject.SELECT);
-        Asdu request = Asdu.of(
-                point.commandType().getAsduType(true),
+                point.commandType().encodeState(isClose) | (step == Step.EXECUTE ? 0 : InformationObject.SELECT)
+| (behaviors.contains(OutstationBehavior.PULSE_QUALIFIER) ? 1 << InformationObject.COMMAND_QUALIFIER_SHIFT : 0);
+boolean hasTimeTag = !behaviors.contains(OutstationBehavior.UNTAGGED_COMMANDS);
+Asdu content = Asdu.of(point.commandType().getAsduType(hasTimeTag),
                 step == Step.DESELECT ? Cause.DEACTIVATION : Cause.ACTIVATION,
                 point.commonAddress(),
                 List.of(new InformationObject(
                         synchronize ? point.synchronizeAddress() : point.commandAddress(),
                         qualifier,
                         0,
-                        TimeTag.encodeInstant(Instant.ofEpochMilli(timeMs), ZoneOffset.UTC))));
+                        hasTimeTag ? TimeTag.encodeInstant(Instant.ofEpochMilli(timeMs), ZoneOffset.UTC) : 0)));
+Asdu request = hasTimeTag ? content : content.withOriginatorAddress(untaggedRequestCounts.merge(content, 1, Integer::sum) & 0xFF);
         Responses responses = new Responses(
                 HexFormat.of().formatHex(AsduCodec.encodeAsdu(request)),
                 new CompletableFuture<>(),
@@ -219,7 +233,8 @@ public final class ScadaMaster implements AutoCloseable {
             }
             PendingRequest match = pending.stream()
                     .filter(candidate -> candidate.request().type() == response.type()
-                            && candidate.request().objects().equals(response.objects())
+                            && candidate.request().originatorAddress() == response.originatorAddress()
+&& candidate.request().objects().equals(response.objects())
                             && candidate.responses().confirmation().isDone() == isTermination)
                     .findFirst()
                     .orElse(null);

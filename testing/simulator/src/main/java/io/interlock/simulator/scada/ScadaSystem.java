@@ -1,5 +1,9 @@
 package io.interlock.simulator.scada;
 
+import io.interlock.simulator.iec104.OutstationBehavior;
+import java.util.Set;
+
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -32,21 +36,27 @@ public final class ScadaSystem implements AutoCloseable {
 
     private record Control(ScadaMaster master, PointAddress point) {}
 
-    /** Dials {@code addressesByStation}. {@code listenerFactory} returns the consumer of a station's ASDUs. */
+    /** Dials stations of default behavior. {@code listenerFactory} returns the consumer of a station's ASDUs. */
     public ScadaSystem(
             ModelDefinition model,
             Network network,
             Map<String, List<String>> addressesByStation,
             Function<String, Consumer<byte[]>> listenerFactory) {
-        PointList pointList = PointListGenerator.generatePointList(model);
+this(model, network, addressesByStation, Map.of(), listenerFactory);
+}
+
+/** Dials stations whose addresses and commands are those of {@code behaviorsByStation}. */
+public ScadaSystem(ModelDefinition model, Network network, Map<String, List<String>> addressesByStation, Map<String, Set<OutstationBehavior>> behaviorsByStation, Function<String, Consumer<byte[]>> listenerFactory) {
+PointList pointList = PointListGenerator.generatePointList(model);
 
         addressesByStation.forEach((stationId, addresses) -> {
             if (mastersByStation.size() % STATIONS_PER_THREAD == 0) {
                 loops.add(new NettyEventLoop("scada-" + loops.size()));
             }
-            PointList.StationAddresses station = pointList.getStation(stationId);
+            Set<OutstationBehavior> behaviors = behaviorsByStation.getOrDefault(stationId, Set.of());
+PointList.StationAddresses station = OutstationBehavior.adaptAddresses(pointList.getStation(stationId), behaviors);
             ScadaMaster master =
-                    new ScadaMaster(loops.getLast(), network, addresses, station, listenerFactory.apply(stationId));
+                    new ScadaMaster(loops.getLast(), network, addresses, station, behaviors, listenerFactory.apply(stationId));
             mastersByStation.put(stationId, master);
             station.points().forEach(point -> controlsByDevice.put(point.point(), new Control(master, point)));
         });
@@ -81,7 +91,11 @@ public final class ScadaSystem implements AutoCloseable {
         return controlsByDevice.containsKey(device);
     }
 
-    public ScadaMaster.Responses sendCommand(
+    public boolean requiresSelect(String device) {
+return requireNonNull(controlsByDevice.get(device), device).master().requiresSelect();
+}
+
+public ScadaMaster.Responses sendCommand(
             ScadaMaster.Step step, String device, boolean isClose, boolean synchronize) {
         Control control = requireNonNull(controlsByDevice.get(device), device);
         return control.master().sendCommand(step, control.point(), isClose, synchronize);

@@ -50,6 +50,7 @@ abstract class AbstractOutstationTest {
     final CommittedLog log = new CommittedLog(world, group.getInitialSnapshot(), List.of());
     String allowedClient = "127.0.0.1";
     String proxyUser = PROXY_USER;
+String pointList = SingleMasterOutstation.POINT_LIST;
 
     @TempDir
     Path directory;
@@ -57,7 +58,7 @@ abstract class AbstractOutstationTest {
     /** {@code settings} are JSON members of the station, in which GATEWAY stands for the gateway's id. */
     void startGateways(String settings) throws IOException {
         group.addObserver(log);
-        Files.writeString(directory.resolve("points.csv"), SingleMasterOutstation.POINT_LIST);
+        Files.writeString(directory.resolve("points.csv"), pointList);
         for (String id : List.of("g1", "g2")) {
             Files.writeString(directory.resolve(id + ".json"), """
                     {"pointList": "points.csv", "proxy": {"user": "%s", "allowedClients": ["%s"]},

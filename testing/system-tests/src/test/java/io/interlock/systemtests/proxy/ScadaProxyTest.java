@@ -30,21 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An ASDU reads: type and count, cause and originator, common address, object address, element. */
-class ScadaProxyTest extends AbstractOutstationTest {
-    private static final String PROXY = "'proxyAddress': 'GATEWAY:2404'";
-    private static final String SELECT_CLOSE = "2e01 0600 0500 110000 82";
-    private static final String EXECUTE_CLOSE = "2e01 0600 0500 110000 02";
-    private static final String SELECT_FEEDER_OPEN = "2e01 0600 0500 120000 81";
-    private static final String TAP_COMMAND = "2f01 0600 0500 200000 02";
-    private static final String INTERROGATION = "6401 0600 0500 000000 14";
-    private static final String CONFIRMED = "07";
-    private static final String REFUSED = "47";
-    private static final String TERMINATED = "0a";
-
-    private final SimulatedProcess scadaProcess = world.startProcess("scada");
-    private LinkEnd scada;
-
+class ScadaProxyTest extends AbstractProxyTest {
     @Test
     void selectReservesAndExecuteDispatchesOnce() throws IOException {
         startProxy("");
@@ -228,8 +214,7 @@ class ScadaProxyTest extends AbstractOutstationTest {
         group.getReplicas().forEach(SimulatedReplica::start);
         runForMs(10_000);
         assertThat(outstation.requests).isEmpty();
-        scada = connectMaster("g1");
-        closeBreaker();
+closeBreaker();
     }
 
     @Test
@@ -407,47 +392,6 @@ class ScadaProxyTest extends AbstractOutstationTest {
         runForMs(3_000);
 
         assertThat(outstation.requests).hasSize(2);
-    }
-
-    private void startProxy(String furtherSettings) throws IOException {
-        startGateways(PROXY + furtherSettings);
-        scada = connectMaster(getLink().activeGateway());
-    }
-
-    private LinkEnd connectMaster(String gateway) {
-        return connectMaster(gateway, new Identity(Identity.Role.SCADA, proxyUser));
-    }
-
-    private LinkEnd connectMaster(String gateway, Identity identity) {
-        LinkEnd master = new LinkEnd(scadaProcess, LinkLayer.Role.CONTROLLING);
-        scadaProcess
-                .createNetwork(identity)
-                .connect(
-                        scadaProcess,
-                        gateway + ":2404",
-                        new Identity(Identity.Role.GATEWAY, gateway),
-                        LinkLayer.FRAMING,
-                        master);
-        runForMs(50);
-        master.startTransfer();
-        runForMs(50);
-        return master;
-    }
-
-    /** Returns the cause octets of the responses that mirror {@code request} within 3 s. */
-    private List<String> sendRequest(String request) {
-        scada.received.clear();
-        scada.sendAsdu(request);
-        runForMs(3_000);
-        return scada.received.stream()
-                .filter(asdu -> asdu.startsWith(request.substring(0, 2)))
-                .map(asdu -> asdu.substring(4, 6))
-                .toList();
-    }
-
-    private void closeBreaker() {
-        assertThat(sendRequest(SELECT_CLOSE)).containsExactly(CONFIRMED);
-        assertThat(sendRequest(EXECUTE_CLOSE)).containsExactly(CONFIRMED, TERMINATED);
     }
 
     private void assertRefused(String request, ReasonCode expected) {

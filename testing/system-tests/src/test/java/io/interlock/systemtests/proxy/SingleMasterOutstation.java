@@ -31,7 +31,10 @@ final class SingleMasterOutstation {
     /** The gateway of each STARTDT. */
     final List<String> starts = new ArrayList<>();
 
-    int executeCount;
+    /** The ASDUs that end each interrogation reply. */
+List<String> furtherReplies = List.of();
+
+int executeCount;
     boolean rejectsCommands;
     /** Returns true if it has handled a request instead of this class. */
     Predicate<String> requestInterceptor = request -> false;
@@ -91,13 +94,15 @@ final class SingleMasterOutstation {
                 sendMirror(hex, "07");
                 sendAsdu("0383 1400 0500 010000" + String.join("", states));
                 sendAsdu("0501 1400 0500 630000 0700");
+furtherReplies.forEach(this::sendAsdu);
                 sendMirror(hex, "0a");
             } else {
                 requests.add(hex);
                 sendMirror(hex, rejectsCommands ? "47" : "07");
-                if (hex.matches("(2e|3b)0106000500" + "1[1-3]0000" + "0[12].*") && !rejectsCommands) {
-                    executeCount++;
-                    setPosition(hex.charAt(13) - '0', hex.substring(18, 20));
+                if (hex.matches("(2d|2e|3b)0106..0500" + "1[1-3]0000" + "0.*") && !rejectsCommands) {
+executeCount++;
+int state = (Integer.parseInt(hex.substring(18, 20), 16) & 3) + (hex.startsWith("2d") ? 1 : 0);
+setPosition(hex.charAt(13) - '0', "0" + state);
                     sendMirror(hex, "0a");
                 }
             }
