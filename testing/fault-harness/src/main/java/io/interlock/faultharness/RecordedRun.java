@@ -62,8 +62,10 @@ record RecordedRun(
                             new FieldControl(cluster, transport),
                             recorder,
                             new Random(seed)),
-                    clusterFile, fieldDirectory, localCluster);
-for (String replica : client.listReplicas()) {
+                    clusterFile,
+                    fieldDirectory,
+                    localCluster);
+            for (String replica : client.listReplicas()) {
                 client.downloadFile(replica, "/v1/decision-export", directory.getExportFile(replica));
             }
             if (localCluster != null) {
@@ -76,13 +78,15 @@ for (String replica : client.listReplicas()) {
         }
     }
 
-    private void runWorkload(WorkloadContext context, Path clusterFile, Path fieldDirectory, @Nullable ProxiedCluster localCluster) {
-int previousPercent = context.field().getSetting("travelTimePercent");
+    private void runWorkload(
+            WorkloadContext context, Path clusterFile, Path fieldDirectory, @Nullable ProxiedCluster localCluster) {
+        int previousPercent = context.field().getSetting("travelTimePercent");
 
         // In a storm, a disconnector must still be moving when the readings of its silent station expire.
         context.field().putSetting("travelTimePercent", hasRestoration ? 100 : TRAVEL_TIME_PERCENT);
         try (RestorationStorm storm = hasRestoration ? startStorm(context, clusterFile) : null;
-                ScadaClient scada = new ScadaClient(clusterFile, directory.getModelFile(), fieldDirectory, context.recorder());
+                ScadaClient scada =
+                        new ScadaClient(clusterFile, directory.getModelFile(), fieldDirectory, context.recorder());
                 AdversarialWorkload workload = new AdversarialWorkload(
                         context, hasRestoration ? STORM_RANDOM_COMMAND_RATE : commandRate, testsExpiry)) {
             workload.startScadaCommands(scada);

@@ -71,7 +71,8 @@ final class Iec104Wiring {
                 settings = Json.getMapper()
                         .<ObjectNode>valueToTree(OutstationBehavior.getGatewaySettings(behaviors))
                         .put("station", station.id())
-                        .put("address", address).put("requireVerified", false);
+                        .put("address", address)
+                        .put("requireVerified", false);
             } else {
                 pointList.stations().remove(station.id());
                 converted.add(station);
@@ -129,7 +130,7 @@ final class Iec104Wiring {
     }
 
     private void completeSettings(String stationId, ObjectNode settings, Iec104Options options) {
-        
+
         if (options.isShadow() && options.stationFilter().test(stationId)) {
             settings.put("shadow", true);
         }

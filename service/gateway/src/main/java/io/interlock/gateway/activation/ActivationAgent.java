@@ -121,8 +121,8 @@ public final class ActivationAgent implements ConnectionListener {
 
     private void checkSilence() {
         if (channel != null && channel.isBlockingStation()) {
-lastAsduNs = loop.getMonotonicTimeNs();
-} else if (phase == Phase.ACTIVE && loop.getMonotonicTimeNs() - lastAsduNs > SILENCE_TIMEOUT_NS) {
+            lastAsduNs = loop.getMonotonicTimeNs();
+        } else if (phase == Phase.ACTIVE && loop.getMonotonicTimeNs() - lastAsduNs > SILENCE_TIMEOUT_NS) {
             setPhase(Phase.SILENT);
         }
     }

@@ -3,7 +3,6 @@ package io.interlock.gateway.iec104;
 import io.interlock.iec104.asdu.Asdu;
 import org.jspecify.annotations.Nullable;
 
-
 /**
  * The requests that operate one switch.
  *

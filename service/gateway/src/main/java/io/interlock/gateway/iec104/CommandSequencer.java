@@ -1,8 +1,5 @@
 package io.interlock.gateway.iec104;
 
-import org.jspecify.annotations.Nullable;
-
-
 import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.gateway.iec104.SwitchOperation.Phase;
@@ -13,6 +10,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the commands of one connection, because many stations hold one selection at a time.
@@ -38,7 +36,8 @@ final class CommandSequencer {
     }
 
     /** Accepts a command of this connection's epoch. A duplicate only repeats the status. */
-    void submitCommand(FieldCommand command, long operatingTimeMs, @Nullable CommandFrames scadaFrames, StationReadings station) {
+    void submitCommand(
+            FieldCommand command, long operatingTimeMs, @Nullable CommandFrames scadaFrames, StationReadings station) {
         SwitchOperation known = operationsByPermit.get(command.permitId());
         if (known != null) {
             known.repeatStatus();

@@ -1,11 +1,9 @@
 package io.interlock.gateway.iec104;
 
-import org.jspecify.annotations.Nullable;
-
-
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /** Observes the successive connections to one {@link Outstation}. The methods run on the connection's event loop. */
 public interface ConnectionListener {
@@ -26,9 +24,9 @@ public interface ConnectionListener {
     default void onAsdu(byte[] asdu, boolean isOwnResponse) {}
 
     /** Receives each delivery of a command that names this connection's epoch, and returns its frames if a SCADA sent it. */
-default @Nullable CommandFrames onCommand(FieldCommand command) {
-return null;
-}
+    default @Nullable CommandFrames onCommand(FieldCommand command) {
+        return null;
+    }
 
     default void onClose(boolean isClosedByStation) {}
 }

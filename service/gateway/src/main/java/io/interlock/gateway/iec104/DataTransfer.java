@@ -1,12 +1,8 @@
 package io.interlock.gateway.iec104;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
-
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.telemetry.FieldCommand;
@@ -16,18 +12,20 @@ import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointType;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The application layer of one started connection: it routes ASDUs to the pollers and commands of its stations. */
 final class DataTransfer {
     private static final long RELAYED_REPLY_TIMEOUT_NS = SECONDS.toNanos(8);
 
-private final Map<String, StationReadings> stationsById = new LinkedHashMap<>();
+    private final Map<String, StationReadings> stationsById = new LinkedHashMap<>();
     private final Map<Integer, Poller> pollersByCommonAddress = new LinkedHashMap<>();
     private final Map<StationReadings, Set<Poller>> pollersByStation = new LinkedHashMap<>();
     private final List<OverflowSignal> overflowSignals = new ArrayList<>();
@@ -39,12 +37,12 @@ private final Map<String, StationReadings> stationsById = new LinkedHashMap<>();
     private final CommandSequencer commands;
 
     /** The unterminated interrogation of another master that replaced no poll. */
-private @Nullable Asdu relayedInterrogation;
+    private @Nullable Asdu relayedInterrogation;
 
-private long lastReplyActivityNs;
-private @Nullable Long latestAnsweredSendTimeNs;
+    private long lastReplyActivityNs;
+    private @Nullable Long latestAnsweredSendTimeNs;
 
-private record OverflowSignal(StationReadings station, PointAddress point) {
+    private record OverflowSignal(StationReadings station, PointAddress point) {
         boolean isRaisedBy(Asdu asdu) {
             return asdu.commonAddress() == point.commonAddress()
                     && point.type().isReportedAs(asdu.type())
@@ -90,24 +88,24 @@ private record OverflowSignal(StationReadings station, PointAddress point) {
     }
 
     /** Returns true if {@code request} of another master replaces the next poll, and false if the caller must send it. */
-boolean acceptRelayedInterrogation(Asdu request, long nowNs) {
-Poller poller = pollersByCommonAddress.get(request.commonAddress());
-boolean replacesPoll = poller != null && poller.tryReplaceNextPoll(request);
-relayedInterrogation = replacesPoll ? null : request;
-lastReplyActivityNs = nowNs;
-return replacesPoll;
-}
+    boolean acceptRelayedInterrogation(Asdu request, long nowNs) {
+        Poller poller = pollersByCommonAddress.get(request.commonAddress());
+        boolean replacesPoll = poller != null && poller.tryReplaceNextPoll(request);
+        relayedInterrogation = replacesPoll ? null : request;
+        lastReplyActivityNs = nowNs;
+        return replacesPoll;
+    }
 
-boolean hasWaitingInterrogation() {
-return pollersByCommonAddress.values().stream().anyMatch(Poller::hasWaitingRelayedRequest);
-}
+    boolean hasWaitingInterrogation() {
+        return pollersByCommonAddress.values().stream().anyMatch(Poller::hasWaitingRelayedRequest);
+    }
 
-/** Returns true if data of an interrogation that replaced no poll may still arrive. */
-boolean isRelayingInterrogation(long nowNs) {
-return relayedInterrogation != null && nowNs - lastReplyActivityNs < RELAYED_REPLY_TIMEOUT_NS;
-}
+    /** Returns true if data of an interrogation that replaced no poll may still arrive. */
+    boolean isRelayingInterrogation(long nowNs) {
+        return relayedInterrogation != null && nowNs - lastReplyActivityNs < RELAYED_REPLY_TIMEOUT_NS;
+    }
 
-/** Records a read of another master. A station may take any common address that has no poll as a broadcast. */
+    /** Records a read of another master. A station may take any common address that has no poll as a broadcast. */
     void recordRelayedRead(Asdu request) {
         Poller target = pollersByCommonAddress.get(request.commonAddress());
         for (Poller poller : target == null ? pollersByCommonAddress.values() : List.of(target)) {
@@ -166,11 +164,13 @@ return relayedInterrogation != null && nowNs - lastReplyActivityNs < RELAYED_REP
         }
         return switch (asdu.type()) {
             case C_IC_NA_1 -> {
-if ((asdu.isRejection() || asdu.cause() == Cause.ACTIVATION_TERMINATION) && isRelayedReply(asdu.commonAddress(), asdu.objects().getFirst().value())) {
-relayedInterrogation = null;
-}
-yield poller != null && poller.acceptInterrogationResponse(asdu, nowNs);
-}
+                if ((asdu.isRejection() || asdu.cause() == Cause.ACTIVATION_TERMINATION)
+                        && isRelayedReply(
+                                asdu.commonAddress(), asdu.objects().getFirst().value())) {
+                    relayedInterrogation = null;
+                }
+                yield poller != null && poller.acceptInterrogationResponse(asdu, nowNs);
+            }
             case C_RD_NA_1 -> poller != null && poller.acceptReadResponse(asdu, nowNs);
             case C_CS_NA_1 -> clockSetters.stream().anyMatch(setter -> setter.acceptResponse(asdu));
             case M_EI_NA_1 -> {
@@ -186,30 +186,35 @@ yield poller != null && poller.acceptInterrogationResponse(asdu, nowNs);
     }
 
     /** Records an ASDU of any type whose {@code cause} is an interrogation, and returns true if it answers a poll. */
-boolean acceptReplyHeader(int commonAddress, int cause, long nowNs) {
-lastReplyActivityNs = nowNs;
-Poller addressed = pollersByCommonAddress.get(commonAddress);
-Collection<Poller> pollers = pollersByCommonAddress.values();
-for (Poller poller : pollers) {
-// On a slow line a poll waits behind other replies. It is lost only if a later poll has overtaken it.
-if (poller.equals(addressed) || latestAnsweredSendTimeNs == null || poller.getSendTimeNs() - latestAnsweredSendTimeNs >= 0) {
-poller.restartTimeout(nowNs);
-}
-}
-if (addressed != null && addressed.isOutstanding()) {
-return addressed.isOwnReplyCause(cause);
-}
-// Some stations include data of other common addresses in a reply.
-return !isRelayedReply(commonAddress, cause)
-&& pollers.stream().noneMatch(Poller::isRelaying)
-&& (addressed == null ? pollers : List.of(addressed)).stream().anyMatch(poller -> poller.isOwnReplyCause(cause));
-}
+    boolean acceptReplyHeader(int commonAddress, int cause, long nowNs) {
+        lastReplyActivityNs = nowNs;
+        Poller addressed = pollersByCommonAddress.get(commonAddress);
+        Collection<Poller> pollers = pollersByCommonAddress.values();
+        for (Poller poller : pollers) {
+            // On a slow line a poll waits behind other replies. It is lost only if a later poll has overtaken it.
+            if (poller.equals(addressed)
+                    || latestAnsweredSendTimeNs == null
+                    || poller.getSendTimeNs() - latestAnsweredSendTimeNs >= 0) {
+                poller.restartTimeout(nowNs);
+            }
+        }
+        if (addressed != null && addressed.isOutstanding()) {
+            return addressed.isOwnReplyCause(cause);
+        }
+        // Some stations include data of other common addresses in a reply.
+        return !isRelayedReply(commonAddress, cause)
+                && pollers.stream().noneMatch(Poller::isRelaying)
+                && (addressed == null ? pollers : List.of(addressed))
+                        .stream().anyMatch(poller -> poller.isOwnReplyCause(cause));
+    }
 
-private boolean isRelayedReply(int commonAddress, int qualifier) {
-return relayedInterrogation != null && relayedInterrogation.commonAddress() == commonAddress && relayedInterrogation.objects().getFirst().value() == qualifier;
-}
+    private boolean isRelayedReply(int commonAddress, int qualifier) {
+        return relayedInterrogation != null
+                && relayedInterrogation.commonAddress() == commonAddress
+                && relayedInterrogation.objects().getFirst().value() == qualifier;
+    }
 
-private boolean hasResponsiveStation(long nowNs) {
+    private boolean hasResponsiveStation(long nowNs) {
         return pollersByStation.values().stream()
                 .anyMatch(pollers ->
                         !pollers.isEmpty() && pollers.stream().allMatch(poller -> poller.isResponsive(nowNs)));
@@ -260,7 +265,7 @@ private boolean hasResponsiveStation(long nowNs) {
     }
 
     private void applyPoll(int commonAddress, long sendTimeNs) {
-latestAnsweredSendTimeNs = sendTimeNs;
+        latestAnsweredSendTimeNs = sendTimeNs;
         commands.applyPoll(
                 commonAddress,
                 toStationClockMs.applyAsLong(sendTimeNs),

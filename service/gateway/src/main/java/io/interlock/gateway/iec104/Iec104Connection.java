@@ -1,8 +1,5 @@
 package io.interlock.gateway.iec104;
 
-import io.interlock.iec104.asdu.Cause;
-
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -18,6 +15,7 @@ import io.interlock.gateway.stream.ClusterView;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
@@ -39,17 +37,17 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private final Outstation outstation;
     private final List<StationMonitor> monitors;
     private final ConnectionListener listener;
-    
+
     private final long epoch;
     private final long clockOriginNs;
     private final LinkLayer link;
     private final DataTransfer transfer;
     private final EventAcknowledger acknowledger;
-    
-/** The cluster for which this epoch holds. A proxy's connection can open before the gateway has a catalog. */
-private ClusterView cluster;
 
-private @Nullable Long startRequestTimeNs;
+    /** The cluster for which this epoch holds. A proxy's connection can open before the gateway has a catalog. */
+    private ClusterView cluster;
+
+    private @Nullable Long startRequestTimeNs;
 
     Iec104Connection(
             DriverContext context,
@@ -90,7 +88,7 @@ private @Nullable Long startRequestTimeNs;
     @Override
     protected void handleTimer(long nowNs) {
         checkCluster(nowNs);
-acknowledger.updateLimit(nowNs);
+        acknowledger.updateLimit(nowNs);
         if (isBlockingStation()) {
             transfer.restartPollTimeouts(nowNs);
         }
@@ -173,22 +171,23 @@ acknowledger.updateLimit(nowNs);
 
     @Override
     public void relayInterrogation(byte[] asdu) {
-        if (transfer.acceptRelayedInterrogation(requireNonNull(AsduCodec.decodeAsdu(asdu)), loop.getMonotonicTimeNs())) {
-scheduleTimer(0);
-} else {
-relayAsdu(asdu);
-}
-}
+        if (transfer.acceptRelayedInterrogation(
+                requireNonNull(AsduCodec.decodeAsdu(asdu)), loop.getMonotonicTimeNs())) {
+            scheduleTimer(0);
+        } else {
+            relayAsdu(asdu);
+        }
+    }
 
-@Override
-public boolean hasWaitingInterrogation() {
-return transfer.hasWaitingInterrogation();
-}
+    @Override
+    public boolean hasWaitingInterrogation() {
+        return transfer.hasWaitingInterrogation();
+    }
 
-@Override
-public boolean isBlockingStation() {
-return acknowledger.isBlockingStation();
-}
+    @Override
+    public boolean isBlockingStation() {
+        return acknowledger.isBlockingStation();
+    }
 
     @Override
     public boolean isWindowOpen() {
@@ -213,25 +212,29 @@ return acknowledger.isBlockingStation();
     /** Returns true if the ASDU answers a request that the gateway originated. */
     private boolean acceptAsdu(byte[] asduBytes, long nowNs) {
         Asdu asdu = AsduCodec.decodeAsdu(asduBytes);
-int cause = AsduCodec.readCause(asduBytes);
-boolean isOwnReply = Cause.isInterrogated(cause) && transfer.acceptReplyHeader(AsduCodec.readCommonAddress(asduBytes), cause, nowNs);
-if (asdu == null) {
-return isOwnReply;
-}
-if (asdu.type().isProcessValue()) {
-countUpdates(asdu.objects().size());
-}
-return (!asdu.isTest() && transfer.acceptAsdu(asdu, nowNs)) || isOwnReply;
-}
+        int cause = AsduCodec.readCause(asduBytes);
+        boolean isOwnReply = Cause.isInterrogated(cause)
+                && transfer.acceptReplyHeader(AsduCodec.readCommonAddress(asduBytes), cause, nowNs);
+        if (asdu == null) {
+            return isOwnReply;
+        }
+        if (asdu.type().isProcessValue()) {
+            countUpdates(asdu.objects().size());
+        }
+        return (!asdu.isTest() && transfer.acceptAsdu(asdu, nowNs)) || isOwnReply;
+    }
 
-private void startStations(long nowNs) {
-monitors.stream().filter(monitor -> isInModel(monitor, cluster)).forEach(monitor -> startStation(monitor, nowNs));
-}
+    private void startStations(long nowNs) {
+        monitors.stream()
+                .filter(monitor -> isInModel(monitor, cluster))
+                .forEach(monitor -> startStation(monitor, nowNs));
+    }
 
-private void startStation(StationMonitor monitor, long nowNs) {
+    private void startStation(StationMonitor monitor, long nowNs) {
         ChangeStream.Header header = new ChangeStream.Header(
                 monitor.getStation().getId(),
-                epoch, cluster.incarnation(),
+                epoch,
+                cluster.incarnation(),
                 true,
                 monitor.getStation().settings().getMaxCommandDelayMs());
         transfer.addStation(
@@ -239,18 +242,18 @@ private void startStation(StationMonitor monitor, long nowNs) {
     }
 
     private void checkCluster(long nowNs) {
-ClusterView latest = context.cluster().get();
-if (!cluster.hasCatalog()) {
-// The reply to the SCADA's interrogation would otherwise count for the first poll.
-if (latest.hasCatalog() && !transfer.isRelayingInterrogation(nowNs)) {
-cluster = latest;
-if (link.isStarted()) {
-startStations(nowNs);
-}
-}
-return;
-}
-if (latest.incarnation() != cluster.incarnation()) {
+        ClusterView latest = context.cluster().get();
+        if (!cluster.hasCatalog()) {
+            // The reply to the SCADA's interrogation would otherwise count for the first poll.
+            if (latest.hasCatalog() && !transfer.isRelayingInterrogation(nowNs)) {
+                cluster = latest;
+                if (link.isStarted()) {
+                    startStations(nowNs);
+                }
+            }
+            return;
+        }
+        if (latest.incarnation() != cluster.incarnation()) {
             throw new InvalidInputException("the cluster has a new incarnation, which needs a new epoch");
         }
         for (StationMonitor monitor : monitors) {

@@ -8,9 +8,9 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.link.LinkParameters;
+import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.protocol.codec.Json;
 import io.interlock.transport.Addresses;
-import io.interlock.iec104.pointlist.PointList.PointAddress;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -43,7 +43,9 @@ public record Iec104Station(
         @Nullable Integer clockSyncIntervalSeconds,
         @Nullable String proxyAddress,
         @Nullable Boolean shadow,
-        @Nullable Boolean requireVerified, @Nullable Integer originatorAddress, @Nullable List<Integer> relayedTypes) {
+        @Nullable Boolean requireVerified,
+        @Nullable Integer originatorAddress,
+        @Nullable List<Integer> relayedTypes) {
     public Iec104Station {
         checkAddress("address", address);
         if (proxyAddress != null) {
@@ -55,12 +57,14 @@ public record Iec104Station(
         }
         checkNumber("commandQualifier", commandQualifier, 0, 3);
         checkNumber("originatorAddress", originatorAddress, 0, 255);
-for (int type : requireNonNullElse(relayedTypes, List.<Integer>of())) {
-if (type < 104 || type > 127) {
-throw new InvalidInputException("relayedTypes has " + type + ", expected system, parameter or file transfer types from 104 to 127; a pass_through row allows commands");
-}
-}
-checkNumber("maxCommandDelayMs", maxCommandDelayMs, 0, 600_000);
+        for (int type : requireNonNullElse(relayedTypes, List.<Integer>of())) {
+            if (type < 104 || type > 127) {
+                throw new InvalidInputException(
+                        "relayedTypes has " + type
+                                + ", expected system, parameter or file transfer types from 104 to 127; a pass_through row allows commands");
+            }
+        }
+        checkNumber("maxCommandDelayMs", maxCommandDelayMs, 0, 600_000);
         checkNumber("interrogationGroup", interrogationGroup, 1, Asdu.MAX_INTERROGATION_GROUP);
         checkNumber("interrogationIntervalMs", interrogationIntervalMs, 100, 1500);
         checkNumber("clockSyncIntervalSeconds", clockSyncIntervalSeconds, 1, 7 * 24 * 3600);
@@ -71,7 +75,7 @@ checkNumber("maxCommandDelayMs", maxCommandDelayMs, 0, 600_000);
         return new Iec104Station(
                 station, address, null, false, null, null, null, null, null, null, null, null, null, null, null, null,
                 null, null, null, null, null);
-}
+    }
 
     /** Returns a copy in which {@code settings}, by their names in the configuration file, are replaced. */
     public Iec104Station withSettings(Map<String, ?> settings) {
@@ -102,16 +106,16 @@ checkNumber("maxCommandDelayMs", maxCommandDelayMs, 0, 600_000);
     }
 
     public boolean usesDirectExecute(PointAddress point) {
-return requireNonNullElse(point.options().directExecute(), requireNonNullElse(directExecute, false));
-}
+        return requireNonNullElse(point.options().directExecute(), requireNonNullElse(directExecute, false));
+    }
 
-public boolean relaysType(int typeId) {
-return relayedTypes != null && relayedTypes.contains(typeId);
-}
+    public boolean relaysType(int typeId) {
+        return relayedTypes != null && relayedTypes.contains(typeId);
+    }
 
-int getOriginatorAddress() {
-return requireNonNullElse(originatorAddress, 0);
-}
+    int getOriginatorAddress() {
+        return requireNonNullElse(originatorAddress, 0);
+    }
 
     /** Returns how long after the delivery deadline the station may still accept an execute. */
     public int getMaxCommandDelayMs() {
@@ -131,7 +135,8 @@ return requireNonNullElse(originatorAddress, 0);
     }
 
     int getCommandQualifierBits(PointAddress point) {
-return requireNonNullElse(point.options().qualifier(), requireNonNullElse(commandQualifier, 0)) << InformationObject.COMMAND_QUALIFIER_SHIFT;
+        return requireNonNullElse(point.options().qualifier(), requireNonNullElse(commandQualifier, 0))
+                << InformationObject.COMMAND_QUALIFIER_SHIFT;
     }
 
     int getInterrogationQualifier() {

@@ -30,7 +30,7 @@ final class MissingPointReader {
 
     private final RequestSender sender;
     private final int commonAddress;
-private final int originatorAddress;
+    private final int originatorAddress;
     private final Deque<Integer> unsentAddresses = new ArrayDeque<>();
     private final Set<Integer> outstandingAddresses = new LinkedHashSet<>();
     private final Map<Integer, Long> overdueSendTimesNs = new HashMap<>();
@@ -39,7 +39,7 @@ private final int originatorAddress;
     private long lastProgressNs;
 
     MissingPointReader(RequestSender sender, int commonAddress, int originatorAddress) {
-this.originatorAddress = originatorAddress;
+        this.originatorAddress = originatorAddress;
         this.sender = sender;
         this.commonAddress = commonAddress;
     }
@@ -80,10 +80,11 @@ this.originatorAddress = originatorAddress;
                 repeatedAddresses.add(address);
             }
             sender.sendAsdu(Asdu.of(
-                    AsduType.C_RD_NA_1,
-                    Cause.REQUESTED,
-                    commonAddress,
-                    List.of(new InformationObject(address, 0, 0, 0))).withOriginatorAddress(originatorAddress));
+                            AsduType.C_RD_NA_1,
+                            Cause.REQUESTED,
+                            commonAddress,
+                            List.of(new InformationObject(address, 0, 0, 0)))
+                    .withOriginatorAddress(originatorAddress));
         }
         return unsentAddresses.isEmpty() && outstandingAddresses.isEmpty();
     }

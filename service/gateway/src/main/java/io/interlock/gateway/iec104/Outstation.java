@@ -1,19 +1,17 @@
 package io.interlock.gateway.iec104;
 
-import java.util.stream.Collectors;
-import io.interlock.iec104.pointlist.PointList;
-
-
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.iec104.link.LinkParameters;
+import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,8 +32,12 @@ public record Outstation(List<ConfiguredStation> stations, LinkParameters defaul
         }
         if (stations.size() > 1) {
             checkObjectAddresses(stations);
-stations.stream().flatMap(station -> station.points().stream()).collect(Collectors.groupingBy(PointAddress::commonAddress)).values().forEach(PointList::checkPassThroughRows);
-}
+            stations.stream()
+                    .flatMap(station -> station.points().stream())
+                    .collect(Collectors.groupingBy(PointAddress::commonAddress))
+                    .values()
+                    .forEach(PointList::checkPassThroughRows);
+        }
     }
 
     private record StationPair(Iec104Station first, Iec104Station second) {
@@ -87,7 +89,7 @@ stations.stream().flatMap(station -> station.points().stream()).collect(Collecto
         pair.requireEqual(
                 "interrogationIntervalMs", settings -> requireNonNullElse(settings.interrogationIntervalMs(), 0));
         pair.requireEqual("originatorAddress", Iec104Station::getOriginatorAddress);
-pair.requireEqual("readMissingPoints", Iec104Station::readsMissingPoints);
+        pair.requireEqual("readMissingPoints", Iec104Station::readsMissingPoints);
     }
 
     private static void checkObjectAddresses(List<ConfiguredStation> stations) {

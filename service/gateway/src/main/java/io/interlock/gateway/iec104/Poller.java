@@ -111,23 +111,23 @@ final class Poller {
     }
 
     boolean isOutstanding() {
-return phase == Phase.REQUESTED || phase == Phase.CONFIRMED;
-}
+        return phase == Phase.REQUESTED || phase == Phase.CONFIRMED;
+    }
 
-/** Returns true if the outstanding poll is the interrogation of another master. */
-boolean isRelaying() {
-return isRelayed && isOutstanding();
-}
+    /** Returns true if the outstanding poll is the interrogation of another master. */
+    boolean isRelaying() {
+        return isRelayed && isOutstanding();
+    }
 
-boolean hasWaitingRelayedRequest() {
-return waitingRelayedRequest != null;
-}
+    boolean hasWaitingRelayedRequest() {
+        return waitingRelayedRequest != null;
+    }
 
-long getSendTimeNs() {
-return schedule.getSendTimeNs();
-}
+    long getSendTimeNs() {
+        return schedule.getSendTimeNs();
+    }
 
-boolean isResponsive(long nowNs) {
+    boolean isResponsive(long nowNs) {
         return nowNs - lastCompletionNs <= MAX_AGE_NS;
     }
 
@@ -269,8 +269,10 @@ boolean isResponsive(long nowNs) {
         isPreviousRelayed = isRelayed;
         isRelayed = waitingRelayedRequest != null;
         Asdu request = requireNonNullElse(
-                waitingRelayedRequest, Asdu.createInterrogation(commonAddress, settings.getInterrogationQualifier()).withOriginatorAddress(settings.getOriginatorAddress()));
-waitingRelayedRequest = null;
+                waitingRelayedRequest,
+                Asdu.createInterrogation(commonAddress, settings.getInterrogationQualifier())
+                        .withOriginatorAddress(settings.getOriginatorAddress()));
+        waitingRelayedRequest = null;
         qualifier = request.objects().getFirst().value();
         isDiscarded = false;
         isPublished = false;

@@ -22,10 +22,10 @@ public interface StationChannel {
     void relayInterrogation(byte[] asdu);
 
     /** Returns true if an interrogation of another master still waits for a poll to end. */
-boolean hasWaitingInterrogation();
+    boolean hasWaitingInterrogation();
 
-/** Returns true if the outstation may be unable to send, because the gateway withholds an acknowledgement. */
-boolean isBlockingStation();
+    /** Returns true if the outstation may be unable to send, because the gateway withholds an acknowledgement. */
+    boolean isBlockingStation();
 
-void close(String reason);
+    void close(String reason);
 }

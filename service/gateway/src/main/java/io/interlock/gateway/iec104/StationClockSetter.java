@@ -34,7 +34,8 @@ final class StationClockSetter {
                 0, 0, 0, sender.createTimeTag(station.settings().getZone()));
         for (int commonAddress : station.listCommonAddresses()) {
             unconfirmedCommonAddresses.add(commonAddress);
-            sender.sendAsdu(Asdu.of(AsduType.C_CS_NA_1, Cause.ACTIVATION, commonAddress, List.of(time)).withOriginatorAddress(station.settings().getOriginatorAddress()));
+            sender.sendAsdu(Asdu.of(AsduType.C_CS_NA_1, Cause.ACTIVATION, commonAddress, List.of(time))
+                    .withOriginatorAddress(station.settings().getOriginatorAddress()));
         }
     }
 

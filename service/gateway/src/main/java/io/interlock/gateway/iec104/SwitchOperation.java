@@ -31,8 +31,9 @@ final class SwitchOperation {
     private final @Nullable PointAddress point;
     private final int address;
 
-/** Null unless the command comes from the SCADA, whose frames the station must check itself. */
-private final @Nullable CommandFrames scadaFrames;
+    /** Null unless the command comes from the SCADA, whose frames the station must check itself. */
+    private final @Nullable CommandFrames scadaFrames;
+
     private Phase phase = Phase.WAITING;
     private long phaseStartMs;
 
@@ -55,8 +56,13 @@ private final @Nullable CommandFrames scadaFrames;
         ENDED
     }
 
-    SwitchOperation(FieldCommand command, long operatingTimeMs, @Nullable CommandFrames scadaFrames, StationReadings station, RequestSender sender) {
-this.scadaFrames = scadaFrames;
+    SwitchOperation(
+            FieldCommand command,
+            long operatingTimeMs,
+            @Nullable CommandFrames scadaFrames,
+            StationReadings station,
+            RequestSender sender) {
+        this.scadaFrames = scadaFrames;
         this.command = command;
         this.operatingTimeMs = operatingTimeMs;
         this.station = station;
@@ -115,7 +121,10 @@ this.scadaFrames = scadaFrames;
             } else {
                 abortHandshake(
                         CommandStatus.UNKNOWN,
-                        "the select was not confirmed before the deadline; if that persists, check " + (scadaFrames == null ? "timeZone, commandTimeTags and directExecute" : "the SCADA's clock"),
+                        "the select was not confirmed before the deadline; if that persists, check "
+                                + (scadaFrames == null
+                                        ? "timeZone, commandTimeTags and directExecute"
+                                        : "the SCADA's clock"),
                         nowMs);
             }
         } else if (phase == Phase.SELECTED && sender.isWindowOpen()) {
@@ -150,8 +159,7 @@ this.scadaFrames = scadaFrames;
                         || Cause.isError(response.cause()))) {
             return false;
         }
-        boolean isFirstFrame =
-                isSelect || (phase == Phase.EXECUTING && usesDirectExecute());
+        boolean isFirstFrame = isSelect || (phase == Phase.EXECUTING && usesDirectExecute());
         if (!response.isRejection()) {
             if (isSelect) {
                 setPhase(Phase.SELECTED, nowMs);
@@ -198,13 +206,14 @@ this.scadaFrames = scadaFrames;
     }
 
     private String describeRejection(Asdu response, boolean isSelect) {
-String settings = switch (response.cause()) {
+        String settings = switch (response.cause()) {
             case Cause.UNKNOWN_TYPE -> "commandTimeTags and command_type";
             case Cause.UNKNOWN_COMMON_ADDRESS, Cause.UNKNOWN_OBJECT_ADDRESS -> "the point list and commandTimeTags";
             default -> "directExecute, commandQualifier, originatorAddress and commandTimeTags";
         };
         return "the station rejected the " + (isSelect ? "select" : "execute") + ": "
-                + Cause.describeRejection(response.cause()) + "; if that persists, check " + (scadaFrames == null ? settings : "the SCADA's command");
+                + Cause.describeRejection(response.cause()) + "; if that persists, check "
+                + (scadaFrames == null ? settings : "the SCADA's command");
     }
 
     /** A breaker that closes and trips between two polls has executed the command. */
@@ -238,10 +247,11 @@ String settings = switch (response.cause()) {
     }
 
     private void sendRequest(int cause, int selectBit) {
-if (scadaFrames != null) {
-sender.sendAsdu((selectBit == 0 ? scadaFrames.execute() : requireNonNull(scadaFrames.select())).createReply(cause, false));
-return;
-}
+        if (scadaFrames != null) {
+            sender.sendAsdu((selectBit == 0 ? scadaFrames.execute() : requireNonNull(scadaFrames.select()))
+                    .createReply(cause, false));
+            return;
+        }
         Iec104Station settings = station.getSettings();
         AsduType type = requireNonNull(point).commandType().getAsduType(settings.usesCommandTimeTags());
         InformationObject object = new InformationObject(
@@ -249,16 +259,21 @@ return;
                 selectBit | settings.getCommandQualifierBits(point) | encodeState(),
                 0,
                 sender.createTimeTag(settings.getZone()));
-        sender.sendAsdu(Asdu.of(type, cause, point.commonAddress(), List.of(object)).withOriginatorAddress(settings.getOriginatorAddress()));
+        sender.sendAsdu(Asdu.of(type, cause, point.commonAddress(), List.of(object))
+                .withOriginatorAddress(settings.getOriginatorAddress()));
     }
 
     private int encodeState() {
-return scadaFrames == null ? requireNonNull(point).commandType().encodeState(isClose()) : scadaFrames.execute().objects().getFirst().getDoubleState();
-}
+        return scadaFrames == null
+                ? requireNonNull(point).commandType().encodeState(isClose())
+                : scadaFrames.execute().objects().getFirst().getDoubleState();
+    }
 
-private boolean usesDirectExecute() {
-return scadaFrames == null ? station.getSettings().usesDirectExecute(requireNonNull(point)) : scadaFrames.select() == null;
-}
+    private boolean usesDirectExecute() {
+        return scadaFrames == null
+                ? station.getSettings().usesDirectExecute(requireNonNull(point))
+                : scadaFrames.select() == null;
+    }
 
     private boolean isClose() {
         return command.action() == Action.CLOSE;

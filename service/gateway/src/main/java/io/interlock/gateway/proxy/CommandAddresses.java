@@ -1,10 +1,6 @@
 package io.interlock.gateway.proxy;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
-import java.util.TreeMap;
-import io.interlock.iec104.pointlist.CommandKind;
-
 
 import io.interlock.core.model.Action;
 import io.interlock.gateway.iec104.ConfiguredStation;
@@ -12,20 +8,22 @@ import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.gateway.iec104.Outstation;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.iec104.pointlist.CommandKind;
 import io.interlock.iec104.pointlist.CommandType;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the command addresses of one outstation operate. */
 final class CommandAddresses {
     private final Map<List<Integer>, Target> targetsByAddress = new HashMap<>();
     private final Map<Integer, List<Iec104Station>> stationsByCommonAddress = new TreeMap<>();
-private final List<Iec104Station> stations = new ArrayList<>();
+    private final List<Iec104Station> stations = new ArrayList<>();
 
     /** A switch or a pass-through row. */
     record Target(Iec104Station station, PointAddress point, boolean isSynchronizeAddress) {
@@ -34,10 +32,11 @@ private final List<Iec104Station> stations = new ArrayList<>();
         }
 
         boolean isPassedThrough(RawAsdu command) {
-return !isSwitch() && point.options().allowsPassThrough(requireNonNull(CommandKind.findByTypeId(command.getType())));
-}
+            return !isSwitch()
+                    && point.options().allowsPassThrough(requireNonNull(CommandKind.findByTypeId(command.getType())));
+        }
 
-/** Returns what a single or double command does to the switch, or null if its state is not permitted. */
+        /** Returns what a single or double command does to the switch, or null if its state is not permitted. */
         @Nullable
         Action decodeAction(RawAsdu command) {
             boolean isSingle =
@@ -55,7 +54,10 @@ return !isSwitch() && point.options().allowsPassThrough(requireNonNull(CommandKi
     CommandAddresses(Outstation outstation) {
         for (ConfiguredStation station : outstation.stations()) {
             stations.add(station.settings());
-station.listCommonAddresses().forEach(address -> stationsByCommonAddress.computeIfAbsent(address, key -> new ArrayList<>()).add(station.settings()));
+            station.listCommonAddresses()
+                    .forEach(address -> stationsByCommonAddress
+                            .computeIfAbsent(address, key -> new ArrayList<>())
+                            .add(station.settings()));
             for (PointAddress point : station.points()) {
                 for (int address : point.listCommandAddresses()) {
                     targetsByAddress.put(
@@ -77,10 +79,10 @@ station.listCommonAddresses().forEach(address -> stationsByCommonAddress.compute
 
     Set<Integer> getCommonAddresses() {
         return stationsByCommonAddress.keySet();
-}
+    }
 
-/** Returns the stations that {@code request} may affect: all of the outstation, unless its common address is listed. */
-List<Iec104Station> listStations(RawAsdu request) {
-return stationsByCommonAddress.getOrDefault(request.getCommonAddress(), stations);
-}
+    /** Returns the stations that {@code request} may affect: all of the outstation, unless its common address is listed. */
+    List<Iec104Station> listStations(RawAsdu request) {
+        return stationsByCommonAddress.getOrDefault(request.getCommonAddress(), stations);
+    }
 }

@@ -1,13 +1,12 @@
 package io.interlock.gateway.proxy;
 
 import static java.util.Objects.requireNonNull;
-import io.interlock.iec104.asdu.AsduCodec;
-import io.interlock.iec104.asdu.Asdu;
-import io.interlock.iec104.pointlist.CommandKind;
-
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.AsduCodec;
 import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.pointlist.CommandKind;
 
 /** The header and first object of an encoded ASDU of any type, which a relay must read without decoding the rest. */
 final class RawAsdu {
@@ -61,10 +60,10 @@ final class RawAsdu {
 
     Category getCategory() {
         CommandKind kind = getType() < 45 ? null : CommandKind.findByTypeId(getType());
-if (kind != null) {
-return kind.isSwitchCommand() ? Category.SWITCH_COMMAND : Category.REGULATING_COMMAND;
-}
-return switch (getType()) {
+        if (kind != null) {
+            return kind.isSwitchCommand() ? Category.SWITCH_COMMAND : Category.REGULATING_COMMAND;
+        }
+        return switch (getType()) {
             case 70 -> Category.MONITORING;
             case 100 -> Category.INTERROGATION;
             case 101, 102, 103, 107 -> Category.SYSTEM_REQUEST;
@@ -77,28 +76,28 @@ return switch (getType()) {
     }
 
     /** Returns true if only the first object has an address, which the others continue. */
-boolean isSequence() {
-return (bytes[1] & 0x80) != 0;
-}
+    boolean isSequence() {
+        return (bytes[1] & 0x80) != 0;
+    }
 
-/** Decodes a switch command that {@link #hasSingleObject}. */
-Asdu decodeAsdu() {
-return requireNonNull(AsduCodec.decodeAsdu(bytes));
-}
+    /** Decodes a switch command that {@link #hasSingleObject}. */
+    Asdu decodeAsdu() {
+        return requireNonNull(AsduCodec.decodeAsdu(bytes));
+    }
 
-/** Returns whether this request has exactly one object, in its count and in its length. */
+    /** Returns whether this request has exactly one object, in its count and in its length. */
     boolean hasSingleObject() {
         int elementBytes = switch (getType()) {
             case 102 -> 0;
             case 48, 49 -> 3;
             case 51 -> 4;
-case 50 -> 5;
+            case 50 -> 5;
             case 103 -> 7;
             case 58, 59, 60 -> 8;
             case 107 -> 9;
             case 61, 62 -> 10;
             case 64 -> 11;
-case 63 -> 12;
+            case 63 -> 12;
             default -> 1;
         };
         return getObjectCount() == 1 && bytes.length == ELEMENT_OFFSET + elementBytes;
@@ -155,12 +154,12 @@ case 63 -> 12;
     }
 
     private int readNumber(int offset, int byteCount) {
-return (int) readLong(offset, byteCount);
-}
+        return (int) readLong(offset, byteCount);
+    }
 
-/** Octets past the end read as 0. */
-long readLong(int offset, int byteCount) {
-long number = 0;
+    /** Octets past the end read as 0. */
+    long readLong(int offset, int byteCount) {
+        long number = 0;
         for (int index = 0; index < byteCount && offset + index < bytes.length; index++) {
             number |= Byte.toUnsignedLong(bytes[offset + index]) << (Byte.SIZE * index);
         }

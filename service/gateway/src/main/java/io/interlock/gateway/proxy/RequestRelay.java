@@ -3,7 +3,6 @@ package io.interlock.gateway.proxy;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.gateway.iec104.StationChannel;
-import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.link.LinkParameters;
 import java.util.ArrayDeque;
@@ -23,7 +22,7 @@ final class RequestRelay {
     private static final int MAX_WAITING_REQUESTS = 256;
     private static final int MAX_RESPONSE_ROUTES = 1_024;
     private static final int MAX_COMMON_ADDRESSES = 64;
-    
+
     private static final long MIN_INTERROGATION_PAUSE_MS = 100;
     private static final long MAX_INTERROGATION_PAUSE_MS = 10_000;
 
@@ -82,12 +81,13 @@ final class RequestRelay {
         }
         ScadaLink link = null;
         if (category == RawAsdu.Category.INTERROGATION || Cause.isInterrogated(asdu.getCause())) {
-if (interrogation != null) {
-link = interrogation.link();
-boolean hasEnded = category == RawAsdu.Category.INTERROGATION && (asdu.isRejection() || asdu.getCause() == Cause.ACTIVATION_TERMINATION);
-scheduleNextInterrogation(hasEnded);
-interrogation = hasEnded ? null : interrogation;
-}
+            if (interrogation != null) {
+                link = interrogation.link();
+                boolean hasEnded = category == RawAsdu.Category.INTERROGATION
+                        && (asdu.isRejection() || asdu.getCause() == Cause.ACTIVATION_TERMINATION);
+                scheduleNextInterrogation(hasEnded);
+                interrogation = hasEnded ? null : interrogation;
+            }
         } else if (category != RawAsdu.Category.MONITORING) {
             link = linksByRequest.getOrDefault(
                     asdu.getKey(), linksByRequest.get(asdu.getKey().toBroadcast()));
@@ -109,9 +109,9 @@ interrogation = hasEnded ? null : interrogation;
             }
         }
         if (interrogation != null && channel.hasWaitingInterrogation()) {
-interrogationStartMs = channel.getStationClockMs();
-scheduleNextInterrogation(false);
-} else if (!interrogationsByLink.isEmpty() && channel.getStationClockMs() >= nextInterrogationMs) {
+            interrogationStartMs = channel.getStationClockMs();
+            scheduleNextInterrogation(false);
+        } else if (!interrogationsByLink.isEmpty() && channel.getStationClockMs() >= nextInterrogationMs) {
             interrogationStartMs = channel.getStationClockMs();
             scheduleNextInterrogation(false);
             interrogation = pollRequest(interrogationsByLink);
@@ -155,5 +155,4 @@ scheduleNextInterrogation(false);
         }
         return request;
     }
-
-    }
+}

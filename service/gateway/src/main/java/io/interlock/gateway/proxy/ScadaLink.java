@@ -21,7 +21,7 @@ final class ScadaLink {
     private final Deque<Entry> queued = new ArrayDeque<>();
     private final Deque<Entry> unacknowledged = new ArrayDeque<>();
     private final UnsentValues unsentValues = new UnsentValues();
-private int queuedObjectCount;
+    private int queuedObjectCount;
 
     ScadaLink(EventLoop loop, Connection connection, LinkParameters parameters, EventBuffer events) {
         this.loop = loop;
@@ -66,19 +66,19 @@ private int queuedObjectCount;
     }
 
     /** Sends the values in {@code reply} to a poll of the gateway that the SCADA would otherwise miss. */
-void sendUnsentValues(RawAsdu reply) {
-if (link.isStarted()) {
-unsentValues.selectUnsent(reply).forEach(this::sendAsdu);
-}
-}
+    void sendUnsentValues(RawAsdu reply) {
+        if (link.isStarted()) {
+            unsentValues.selectUnsent(reply).forEach(this::sendAsdu);
+        }
+    }
 
-/** Closes the connection instead of skipping an entry, so that the SCADA knows that it must interrogate. */
+    /** Closes the connection instead of skipping an entry, so that the SCADA knows that it must interrogate. */
     void sendEntry(Entry entry) {
         if (queuedObjectCount >= MAX_QUEUED_OBJECTS) {
             connection.close(MAX_QUEUED_OBJECTS + " information objects wait for the SCADA's acknowledgement");
         } else if (link.isStarted()) {
             unsentValues.recordSent(entry.asdu());
-queued.add(entry);
+            queued.add(entry);
             queuedObjectCount += entry.countObjects();
             sendQueuedEntries();
         }

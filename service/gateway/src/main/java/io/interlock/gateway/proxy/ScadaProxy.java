@@ -1,13 +1,11 @@
 package io.interlock.gateway.proxy;
 
-import io.interlock.gateway.iec104.CommandFrames;
-
-
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.ControlCharacters;
 import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.gateway.activation.ActivationAgent;
+import io.interlock.gateway.iec104.CommandFrames;
 import io.interlock.gateway.iec104.ConnectionListener;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Outstation;
@@ -50,7 +48,7 @@ public final class ScadaProxy implements ConnectionListener {
     private @Nullable StationChannel channel;
     private @Nullable RequestRelay relay;
     private ExecutedCommands executedCommands = new ExecutedCommands();
-private long eventCount;
+    private long eventCount;
 
     /** What the sessions of one proxy share. */
     record Context(
@@ -79,7 +77,6 @@ private long eventCount;
                 environment.metrics(),
                 new CommandAddresses(outstation),
                 outstation.getLinkParameters(),
-                
                 () -> requestIdPrefix + requestCount.incrementAndGet());
         outstation.listProxyAddresses().forEach(address -> buffersByAddress.put(address, new EventBuffer()));
         activation.setHandoverListener(this::discardEvents);
@@ -96,7 +93,7 @@ private long eventCount;
     @Override
     public void onConnect(StationChannel newChannel) {
         channel = newChannel;
-executedCommands = new ExecutedCommands();
+        executedCommands = new ExecutedCommands();
         relay = new RequestRelay(
                 newChannel, context.linkParameters(), context.addresses().getCommonAddresses());
         context.activation().onConnect(newChannel);
@@ -115,18 +112,18 @@ executedCommands = new ExecutedCommands();
         context.activation().onAsdu(bytes, isOwnResponse);
         RequestRelay currentRelay = requireNonNull(relay);
         RawAsdu asdu = new RawAsdu(bytes);
-if (isOwnResponse) {
-sessions.forEach(session -> session.getLink().sendUnsentValues(asdu));
-} else if (!currentRelay.routeResponse(asdu) && isMonitoringData(asdu)) {
-publishEvent(asdu);
-}
+        if (isOwnResponse) {
+            sessions.forEach(session -> session.getLink().sendUnsentValues(asdu));
+        } else if (!currentRelay.routeResponse(asdu) && isMonitoringData(asdu)) {
+            publishEvent(asdu);
+        }
         currentRelay.sendDueRequests();
     }
 
     @Override
     public @Nullable CommandFrames onCommand(FieldCommand command) {
-sessions.forEach(session -> session.getCommands().acceptDelivery(command));
-return executedCommands.findFrames(command);
+        sessions.forEach(session -> session.getCommands().acceptDelivery(command));
+        return executedCommands.findFrames(command);
     }
 
     @Override

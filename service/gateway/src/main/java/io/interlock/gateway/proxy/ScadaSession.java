@@ -1,15 +1,12 @@
 package io.interlock.gateway.proxy;
 
-import java.util.List;
-import io.interlock.gateway.iec104.Iec104Station;
-
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.telemetry.RelayedCommand;
+import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.gateway.iec104.StationChannel;
 import io.interlock.gateway.proxy.RawAsdu.Category;
 import io.interlock.iec104.asdu.AsduCodec;
@@ -18,6 +15,7 @@ import io.interlock.iec104.link.LinkLayer;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
 import io.interlock.transport.TokenBuckets;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,13 +50,15 @@ final class ScadaSession {
             Connection connection,
             EventBuffer events,
             StationChannel channel,
-            RequestRelay relay, ExecutedCommands executedCommands) {
+            RequestRelay relay,
+            ExecutedCommands executedCommands) {
         this.proxy = proxy;
         this.connection = connection;
         this.channel = channel;
         this.relay = relay;
         link = new ScadaLink(proxy.loop(), connection, proxy.linkParameters(), events);
-        commands = new SwitchCommands(proxy.loop(), proxy.client(), link::sendAsdu, proxy.requestIdGenerator(), executedCommands);
+        commands = new SwitchCommands(
+                proxy.loop(), proxy.client(), link::sendAsdu, proxy.requestIdGenerator(), executedCommands);
         arrivalClock = new ArrivalClock(channel.getStationClockMs());
         timer = proxy.loop().schedulePeriodically(TIMER_INTERVAL_NS, this::checkTimers);
     }
@@ -115,17 +115,21 @@ final class ScadaSession {
         Category category = request.getCategory();
         long arrivalMs = arrivalClock.estimateArrivalMs(channel.getStationClockMs());
         List<Iec104Station> stations = proxy.addresses().listStations(request);
-if (stations.stream().allMatch(Iec104Station::isShadow) && category != Category.INTERROGATION) {
+        if (stations.stream().allMatch(Iec104Station::isShadow) && category != Category.INTERROGATION) {
             // The mirror of a malformed ASDU would end the outstation's connection, so it must end this one instead.
             AsduCodec.decodeAsdu(request.getBytes());
             return rejectUnless(relayRequest(request, arrivalMs), request);
         }
         if (category == Category.MONITORING || category == Category.OTHER) {
-if (!stations.stream().allMatch(station -> station.isShadow() || station.relaysType(request.getType()))) {
-return request.createReply(Cause.UNKNOWN_TYPE, true);
-}
-return rejectUnless(!request.isTest() && request.getCommonAddress() != RawAsdu.BROADCAST_ADDRESS && relayRequest(request, arrivalMs), request);
-}
+            if (!stations.stream().allMatch(station -> station.isShadow() || station.relaysType(request.getType()))) {
+                return request.createReply(Cause.UNKNOWN_TYPE, true);
+            }
+            return rejectUnless(
+                    !request.isTest()
+                            && request.getCommonAddress() != RawAsdu.BROADCAST_ADDRESS
+                            && relayRequest(request, arrivalMs),
+                    request);
+        }
         if (request.isTest() || !request.hasSingleObject()) {
             return request.createConfirmation(false);
         }
@@ -146,11 +150,11 @@ return rejectUnless(!request.isTest() && request.getCommonAddress() != RawAsdu.B
             return request.createReply(Cause.UNKNOWN_CAUSE, true);
         }
         if (target.station().isShadow() || target.isPassedThrough(request)) {
-return rejectUnless(relayRequest(request, arrivalMs), request);
-}
-if (!target.isSwitch()) {
-return request.createReply(Cause.UNKNOWN_TYPE, true);
-}
+            return rejectUnless(relayRequest(request, arrivalMs), request);
+        }
+        if (!target.isSwitch()) {
+            return request.createReply(Cause.UNKNOWN_TYPE, true);
+        }
         if (request.getCategory() != Category.SWITCH_COMMAND) {
             return request.createReply(Cause.UNKNOWN_OBJECT_ADDRESS, true);
         }

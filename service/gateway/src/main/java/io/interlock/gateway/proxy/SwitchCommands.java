@@ -1,9 +1,7 @@
 package io.interlock.gateway.proxy;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
@@ -27,16 +25,16 @@ final class SwitchCommands {
     private static final long CONFIRMATION_TIMEOUT_NS = MILLISECONDS.toNanos(PermitRecord.Delivery.WINDOW_MS + 100);
 
     /** After this long, an execute no longer belongs to a select whose permit has ended. */
-private static final long ENDED_SELECTION_LIFETIME_NS = SECONDS.toNanos(30);
+    private static final long ENDED_SELECTION_LIFETIME_NS = SECONDS.toNanos(30);
 
-private static final int MAX_OPERATIONS = 256;
+    private static final int MAX_OPERATIONS = 256;
 
     private final EventLoop loop;
     private final ProxyClient client;
     private final Consumer<RawAsdu> replySender;
     private final Supplier<String> requestIdGenerator;
     private final ExecutedCommands executedCommands;
-private final List<Operation> operations = new ArrayList<>();
+    private final List<Operation> operations = new ArrayList<>();
 
     /** A select until it is executed or deselected, or an execute until it is terminated. */
     private static final class Operation {
@@ -57,9 +55,9 @@ private final List<Operation> operations = new ArrayList<>();
         String selectRequestId;
 
         /** Of a select: its latest repetition. */
-ExecutedCommands.@Nullable Select latestSelect;
+        ExecutedCommands.@Nullable Select latestSelect;
 
-/** Of a select: its permit has ended. It is retained so that its execute gets a refusal with the reason. */
+        /** Of a select: its permit has ended. It is retained so that its execute gets a refusal with the reason. */
         boolean hasEnded;
 
         Operation(String station, RawAsdu asdu, Request.ProxyCommand command) {
@@ -73,8 +71,12 @@ ExecutedCommands.@Nullable Select latestSelect;
     record Arrival(long stationEpoch, long stationClockMs) {}
 
     SwitchCommands(
-            EventLoop loop, ProxyClient client, Consumer<RawAsdu> replySender, Supplier<String> requestIdGenerator, ExecutedCommands executedCommands) {
-this.executedCommands = executedCommands;
+            EventLoop loop,
+            ProxyClient client,
+            Consumer<RawAsdu> replySender,
+            Supplier<String> requestIdGenerator,
+            ExecutedCommands executedCommands) {
+        this.executedCommands = executedCommands;
         this.loop = loop;
         this.client = client;
         this.replySender = replySender;
@@ -105,12 +107,13 @@ this.executedCommands = executedCommands;
         boolean isSelect = CommandAddresses.isSelect(asdu);
         if (isSelect && selection != null && !selection.hasEnded) {
             selection.latestSelect = new ExecutedCommands.Select(asdu, arrival.stationClockMs());
-submitOperation(selection, asdu);
+            submitOperation(selection, asdu);
             return true;
         }
         String permitId = isSelect || selection == null ? null : selection.permitId;
         boolean canStart = (isSelect
-                        || (selections.stream().allMatch(operation -> operation.hasEnded) && target.station().usesDirectExecute(target.point())))
+                        || (selections.stream().allMatch(operation -> operation.hasEnded)
+                                && target.station().usesDirectExecute(target.point())))
                 && operations.stream().filter(operation -> !operation.hasEnded).count() < MAX_OPERATIONS;
         if (permitId == null && !canStart) {
             return false;
@@ -130,12 +133,16 @@ submitOperation(selection, asdu);
                         arrival.stationEpoch(),
                         arrival.stationClockMs() + PermitRecord.Delivery.WINDOW_MS));
         if (isSelect) {
-operation.latestSelect = new ExecutedCommands.Select(asdu, arrival.stationClockMs());
-} else {
-executedCommands.addCommand(operation.command, selection == null ? null : selection.latestSelect, asdu, arrival.stationClockMs());
-}
-if (selection != null) {
-confirmOperation(selection, !selection.hasEnded);
+            operation.latestSelect = new ExecutedCommands.Select(asdu, arrival.stationClockMs());
+        } else {
+            executedCommands.addCommand(
+                    operation.command,
+                    selection == null ? null : selection.latestSelect,
+                    asdu,
+                    arrival.stationClockMs());
+        }
+        if (selection != null) {
+            confirmOperation(selection, !selection.hasEnded);
             operations.remove(selection);
             operation.selectRequestId = selection.command.requestId();
         }
@@ -195,10 +202,10 @@ confirmOperation(selection, !selection.hasEnded);
             confirmOperation(operation, !operation.hasEnded);
             if (operation.hasEnded) {
                 client.releaseRequest(operation.command.requestId());
-loop.schedule(ENDED_SELECTION_LIFETIME_NS, () -> operations.remove(operation));
-}
-}
-}
+                loop.schedule(ENDED_SELECTION_LIFETIME_NS, () -> operations.remove(operation));
+            }
+        }
+    }
 
     private void confirmOperation(Operation operation, boolean isPositive) {
         operation.timeout.cancel();

@@ -1,13 +1,11 @@
 package io.interlock.gateway.proxy;
 
-import java.util.List;
 import io.interlock.iec104.asdu.Cause;
-
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 
 /**
  * Finds the values in the gateway's polls that one SCADA connection has not been sent. Some stations restart the timer
@@ -17,53 +15,54 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
  * replies, and is still unsent at the next one.
  */
 final class UnsentValues {
-private static final int MAX_OBJECTS = 100_000;
-private static final long NO_VALUE = -1;
+    private static final int MAX_OBJECTS = 100_000;
+    private static final long NO_VALUE = -1;
 
-private final Long2ObjectMap<Entry> entriesByKey = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Entry> entriesByKey = new Long2ObjectOpenHashMap<>();
 
-private static final class Entry {
-long sentValue = NO_VALUE;
-long replyValue = NO_VALUE;
-boolean isPending;
-}
+    private static final class Entry {
+        long sentValue = NO_VALUE;
+        long replyValue = NO_VALUE;
+        boolean isPending;
+    }
 
-void recordSent(RawAsdu asdu) {
-ProcessValues values = new ProcessValues(asdu);
-boolean isEvent = Cause.isEvent(asdu.getCause()) && asdu.getCause() != Cause.CYCLIC;
-for (int index = 0; index < values.getCount(); index++) {
-Entry entry = getEntry(asdu, values.readAddress(index));
-entry.sentValue = values.readValue(index);
-entry.replyValue = isEvent ? entry.replyValue : entry.sentValue;
-entry.isPending = false;
-}
-}
+    void recordSent(RawAsdu asdu) {
+        ProcessValues values = new ProcessValues(asdu);
+        boolean isEvent = Cause.isEvent(asdu.getCause()) && asdu.getCause() != Cause.CYCLIC;
+        for (int index = 0; index < values.getCount(); index++) {
+            Entry entry = getEntry(asdu, values.readAddress(index));
+            entry.sentValue = values.readValue(index);
+            entry.replyValue = isEvent ? entry.replyValue : entry.sentValue;
+            entry.isPending = false;
+        }
+    }
 
-/** Returns the objects of {@code reply} that the SCADA must get, as cyclic or background data. */
-List<RawAsdu> selectUnsent(RawAsdu reply) {
-ProcessValues values = new ProcessValues(reply);
-IntList indices = new IntArrayList();
-for (int index = 0; index < values.getCount(); index++) {
-Entry entry = getEntry(reply, values.readAddress(index));
-long value = values.readValue(index);
-if (value != entry.sentValue && entry.isPending) {
-indices.add(index);
-}
-entry.isPending = value != entry.sentValue && (entry.replyValue == NO_VALUE ? values.isMeasurement() : value != entry.replyValue);
-entry.replyValue = value;
-}
-return values.createUnsolicitedAsdus(indices);
-}
+    /** Returns the objects of {@code reply} that the SCADA must get, as cyclic or background data. */
+    List<RawAsdu> selectUnsent(RawAsdu reply) {
+        ProcessValues values = new ProcessValues(reply);
+        IntList indices = new IntArrayList();
+        for (int index = 0; index < values.getCount(); index++) {
+            Entry entry = getEntry(reply, values.readAddress(index));
+            long value = values.readValue(index);
+            if (value != entry.sentValue && entry.isPending) {
+                indices.add(index);
+            }
+            entry.isPending = value != entry.sentValue
+                    && (entry.replyValue == NO_VALUE ? values.isMeasurement() : value != entry.replyValue);
+            entry.replyValue = value;
+        }
+        return values.createUnsolicitedAsdus(indices);
+    }
 
-private Entry getEntry(RawAsdu asdu, int address) {
-long key = ((long) asdu.getCommonAddress() << Integer.SIZE) | address;
-Entry entry = entriesByKey.get(key);
-if (entry == null) {
-entry = new Entry();
-if (entriesByKey.size() < MAX_OBJECTS) {
-entriesByKey.put(key, entry);
-}
-}
-return entry;
-}
+    private Entry getEntry(RawAsdu asdu, int address) {
+        long key = ((long) asdu.getCommonAddress() << Integer.SIZE) | address;
+        Entry entry = entriesByKey.get(key);
+        if (entry == null) {
+            entry = new Entry();
+            if (entriesByKey.size() < MAX_OBJECTS) {
+                entriesByKey.put(key, entry);
+            }
+        }
+        return entry;
+    }
 }

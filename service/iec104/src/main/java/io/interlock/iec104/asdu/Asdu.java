@@ -34,14 +34,14 @@ public record Asdu(
     }
 
     public Asdu withOriginatorAddress(int address) {
-return new Asdu(type, cause, isNegative, isTest, address, commonAddress, objects);
-}
+        return new Asdu(type, cause, isNegative, isTest, address, commonAddress, objects);
+    }
 
-public Asdu withObject(InformationObject object) {
-return new Asdu(type, cause, isNegative, isTest, originatorAddress, commonAddress, List.of(object));
-}
+    public Asdu withObject(InformationObject object) {
+        return new Asdu(type, cause, isNegative, isTest, originatorAddress, commonAddress, List.of(object));
+    }
 
-/** Some stations omit the negative bit when the cause itself is an error. */
+    /** Some stations omit the negative bit when the cause itself is an error. */
     public boolean isRejection() {
         return isNegative || Cause.isError(cause);
     }

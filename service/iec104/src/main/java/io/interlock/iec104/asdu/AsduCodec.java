@@ -56,8 +56,8 @@ public final class AsduCodec {
         int objectCount = structure & ~SEQUENCE_BIT;
         boolean isSequence = (structure & SEQUENCE_BIT) != 0;
         if (objectCount == 0 && bytes.length <= HEADER_BYTES + ADDRESS_BYTES) {
-return null;
-}
+            return null;
+        }
         int expectedLength = computeLength(type, objectCount, isSequence);
         if (bytes.length != expectedLength) {
             throw new InvalidInputException("an ASDU of type " + type + " with " + objectCount + " object(s) has "

@@ -29,12 +29,12 @@ public final class Cause {
     /** Returns false for monitoring data that repeats the station's stored image, and true for all other. */
     public static boolean isEvent(int cause) {
         return !isInterrogated(cause) && cause != REQUESTED && cause != BACKGROUND_SCAN;
-}
+    }
 
-/** Returns true for the cause of an interrogation's data, which equals the qualifier of that interrogation. */
-public static boolean isInterrogated(int cause) {
-return cause >= INTERROGATED && cause <= INTERROGATED + Asdu.MAX_INTERROGATION_GROUP;
-}
+    /** Returns true for the cause of an interrogation's data, which equals the qualifier of that interrogation. */
+    public static boolean isInterrogated(int cause) {
+        return cause >= INTERROGATED && cause <= INTERROGATED + Asdu.MAX_INTERROGATION_GROUP;
+    }
 
     /** Returns the meaning of {@code cause} in an ASDU that rejects a request. */
     public static String describeRejection(int cause) {

@@ -32,28 +32,30 @@ public final class TimeTag {
     /** Returns nothing if the tag is marked invalid, or if its time and summer-time bit do not exist in {@code zone}. */
     public static Optional<Instant> decodeInstant(long tag, ZoneId zone) {
         boolean isSummerTime = (tag & SUMMER_TIME) != 0;
-return decodeLocalTime(tag).flatMap(localTime -> zone.getRules().getValidOffsets(localTime).stream()
-.map(localTime::toInstant)
-.filter(instant -> zone.getRules().isDaylightSavings(instant) == isSummerTime)
-.findFirst());
-}
+        return decodeLocalTime(tag)
+                .flatMap(localTime -> zone.getRules().getValidOffsets(localTime).stream()
+                        .map(localTime::toInstant)
+                        .filter(instant -> zone.getRules().isDaylightSavings(instant) == isSummerTime)
+                        .findFirst());
+    }
 
-/** Returns the difference between two tags of one clock in any zone, or nothing if one is invalid. */
-public static Optional<Duration> computeInterval(long startTag, long endTag) {
-return decodeStandardTime(startTag).flatMap(start -> decodeStandardTime(endTag).map(end -> Duration.between(start, end)));
-}
+    /** Returns the difference between two tags of one clock in any zone, or nothing if one is invalid. */
+    public static Optional<Duration> computeInterval(long startTag, long endTag) {
+        return decodeStandardTime(startTag)
+                .flatMap(start -> decodeStandardTime(endTag).map(end -> Duration.between(start, end)));
+    }
 
-private static Optional<LocalDateTime> decodeStandardTime(long tag) {
-return decodeLocalTime(tag).map(time -> time.minusHours((tag & SUMMER_TIME) == 0 ? 0 : 1));
-}
+    private static Optional<LocalDateTime> decodeStandardTime(long tag) {
+        return decodeLocalTime(tag).map(time -> time.minusHours((tag & SUMMER_TIME) == 0 ? 0 : 1));
+    }
 
-private static Optional<LocalDateTime> decodeLocalTime(long tag) {
-if ((tag & INVALID) != 0) {
-return Optional.empty();
-}
-int millisOfMinute = extractBits(tag, 0, 16);
-try {
-return Optional.of(LocalDateTime.of(
+    private static Optional<LocalDateTime> decodeLocalTime(long tag) {
+        if ((tag & INVALID) != 0) {
+            return Optional.empty();
+        }
+        int millisOfMinute = extractBits(tag, 0, 16);
+        try {
+            return Optional.of(LocalDateTime.of(
                     2000 + extractBits(tag, 48, 7),
                     extractBits(tag, 40, 4),
                     extractBits(tag, 32, 5),
@@ -63,10 +65,10 @@ return Optional.of(LocalDateTime.of(
                     millisOfMinute % 1000 * NANOS_PER_MILLI));
         } catch (DateTimeException exception) {
             return Optional.empty();
-}
-}
+        }
+    }
 
-private static int extractBits(long tag, int offset, int bitCount) {
+    private static int extractBits(long tag, int offset, int bitCount) {
         return (int) (tag >>> offset) & ((1 << bitCount) - 1);
     }
 }

@@ -1,10 +1,8 @@
 package io.interlock.iec104.pointlist;
 
-import java.util.Optional;
-
-
 import io.interlock.core.InvalidInputException;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 
@@ -33,12 +31,32 @@ public record PointList(SequencedMap<String, StationAddresses> stations) {
             double kvPerUnit,
             CommandType commandType,
             int commandAddress,
-            int synchronizeAddress, CommandOptions options) {
-public PointAddress(String point, PointType type, int commonAddress, int address, int openAddress, double kvPerUnit, CommandType commandType, int commandAddress, int synchronizeAddress) {
-this(point, type, commonAddress, address, openAddress, kvPerUnit, commandType, commandAddress, synchronizeAddress, CommandOptions.DEFAULT);
-}
+            int synchronizeAddress,
+            CommandOptions options) {
+        public PointAddress(
+                String point,
+                PointType type,
+                int commonAddress,
+                int address,
+                int openAddress,
+                double kvPerUnit,
+                CommandType commandType,
+                int commandAddress,
+                int synchronizeAddress) {
+            this(
+                    point,
+                    type,
+                    commonAddress,
+                    address,
+                    openAddress,
+                    kvPerUnit,
+                    commandType,
+                    commandAddress,
+                    synchronizeAddress,
+                    CommandOptions.DEFAULT);
+        }
 
-/** Returns a point with one monitored object and no command. */
+        /** Returns a point with one monitored object and no command. */
         public static PointAddress createMonitored(
                 String point, PointType type, int commonAddress, int address, double kvPerUnit) {
             return new PointAddress(
@@ -67,17 +85,20 @@ this(point, type, commonAddress, address, openAddress, kvPerUnit, commandType, c
     }
 
     /** Throws {@link InvalidInputException} if a row of {@code points} may relay a command to one of their switches. */
-public static void checkPassThroughRows(List<PointAddress> points) {
-Optional<PointAddress> row = points.stream().filter(point -> point.options().passThroughKinds().stream().anyMatch(CommandKind::isSwitchCommand)).findFirst();
-for (PointAddress point : points) {
-if (row.isPresent() && point.type().isSwitch() && point.commandAddress() == NO_ADDRESS) {
-throw new InvalidInputException("the pass_through row '" + row.get().point() + "' allows single or double commands, but switch '" + point.point()
-+ "' has no command_address, so the row may operate that switch unchecked");
-}
-}
-}
+    public static void checkPassThroughRows(List<PointAddress> points) {
+        Optional<PointAddress> row = points.stream()
+                .filter(point -> point.options().passThroughKinds().stream().anyMatch(CommandKind::isSwitchCommand))
+                .findFirst();
+        for (PointAddress point : points) {
+            if (row.isPresent() && point.type().isSwitch() && point.commandAddress() == NO_ADDRESS) {
+                throw new InvalidInputException("the pass_through row '"
+                        + row.get().point() + "' allows single or double commands, but switch '" + point.point()
+                        + "' has no command_address, so the row may operate that switch unchecked");
+            }
+        }
+    }
 
-public StationAddresses getStation(String station) {
+    public StationAddresses getStation(String station) {
         StationAddresses addresses = stations.get(station);
         if (addresses == null) {
             throw new InvalidInputException("station '" + station + "' has no row in the point list");

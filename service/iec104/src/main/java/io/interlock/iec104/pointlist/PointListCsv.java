@@ -1,12 +1,5 @@
 package io.interlock.iec104.pointlist;
 
-import java.util.EnumSet;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-
-
 import static io.interlock.iec104.pointlist.PointList.NO_ADDRESS;
 
 import io.interlock.core.InvalidInputException;
@@ -22,15 +15,20 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes a {@link PointList} as a spreadsheet table with one row for each point. Other columns are ignored. */
 public final class PointListCsv {
@@ -51,10 +49,10 @@ public final class PointListCsv {
     private static final String COMMAND_TYPE = "command_type";
 
     private static final String DIRECT_EXECUTE = "direct_execute";
-private static final String COMMAND_QUALIFIER = "command_qualifier";
+    private static final String COMMAND_QUALIFIER = "command_qualifier";
 
-private static final Pattern LIST_SEPARATOR = Pattern.compile("[\\s,;|/+]+");
-private static final Pattern INTEGER = Pattern.compile("\\+?(\\d{1,9})(?:[.,]0{1,2})?");
+    private static final Pattern LIST_SEPARATOR = Pattern.compile("[\\s,;|/+]+");
+    private static final Pattern INTEGER = Pattern.compile("\\+?(\\d{1,9})(?:[.,]0{1,2})?");
     private static final Pattern OCTETS = Pattern.compile("(\\d{1,3})\\.(\\d{1,3})\\.(\\d{1,3})");
 
     /** Matches 1.000.200, whose zero padding after the first part suggests thousands separators, but not 10.100.200. */
@@ -82,7 +80,7 @@ private static final Pattern INTEGER = Pattern.compile("\\+?(\\d{1,9})(?:[.,]0{1
             throw new InvalidInputException("the point list has no row below its header");
         }
         parser.stations.values().forEach(station -> PointList.checkPassThroughRows(station.points()));
-return new PointList(parser.stations);
+        return new PointList(parser.stations);
     }
 
     public static byte[] formatTable(PointList pointList) {
@@ -95,7 +93,10 @@ return new PointList(parser.stations);
                 KV_PER_UNIT,
                 COMMAND_ADDRESS,
                 SYNCHRONIZE_ADDRESS,
-                COMMAND_TYPE, OPEN_ADDRESS, DIRECT_EXECUTE, COMMAND_QUALIFIER));
+                COMMAND_TYPE,
+                OPEN_ADDRESS,
+                DIRECT_EXECUTE,
+                COMMAND_QUALIFIER));
         for (StationAddresses station : pointList.stations().values()) {
             station.points().forEach(point -> text.append(formatRow(station.station(), point)));
         }
@@ -103,10 +104,11 @@ return new PointList(parser.stations);
     }
 
     /** Returns the canonical line of {@code point}, which does not depend on how a spreadsheet saved it. A verification
- * holds only while this line is unchanged, so the last two cells are omitted when empty. */
+     * holds only while this line is unchanged, so the last two cells are omitted when empty. */
     public static String formatRow(String station, PointAddress point) {
         CommandOptions options = point.options();
-List<Object> cells = new ArrayList<>(List.of(CsvRows.escapeCell(station),
+        List<Object> cells = new ArrayList<>(List.of(
+                CsvRows.escapeCell(station),
                 CsvRows.escapeCell(point.point()),
                 point.type().getName(),
                 point.commonAddress(),
@@ -114,18 +116,23 @@ List<Object> cells = new ArrayList<>(List.of(CsvRows.escapeCell(station),
                 point.type().isSensor() ? formatDecimal(point.kvPerUnit()) : "",
                 formatAddress(point.commandAddress()),
                 formatAddress(point.synchronizeAddress()),
-                formatCommandType(point), formatAddress(point.openAddress())));
-if (options.directExecute() != null || options.qualifier() != null) {
-cells.add(Objects.toString(options.directExecute(), ""));
-cells.add(Objects.toString(options.qualifier(), ""));
-}
-return formatCells(cells.toArray());
-}
+                formatCommandType(point),
+                formatAddress(point.openAddress())));
+        if (options.directExecute() != null || options.qualifier() != null) {
+            cells.add(Objects.toString(options.directExecute(), ""));
+            cells.add(Objects.toString(options.qualifier(), ""));
+        }
+        return formatCells(cells.toArray());
+    }
 
-private static String formatCommandType(PointAddress point) {
-return point.commandType() != CommandType.DOUBLE ? point.commandType().getName()
-: point.options().passThroughKinds().stream().sorted().map(CommandKind::getName).collect(Collectors.joining(" "));
-}
+    private static String formatCommandType(PointAddress point) {
+        return point.commandType() != CommandType.DOUBLE
+                ? point.commandType().getName()
+                : point.options().passThroughKinds().stream()
+                        .sorted()
+                        .map(CommandKind::getName)
+                        .collect(Collectors.joining(" "));
+    }
 
     private void addRow(Row row) {
         String stationId = CsvRows.unescapeCell(row.getRequired(STATION));
@@ -173,40 +180,51 @@ return point.commandType() != CommandType.DOUBLE ? point.commandType().getName()
                         ? parseObjectAddress(row, COMMAND_ADDRESS)
                         : parseCommandAddress(row, COMMAND_ADDRESS, type),
                 parseCommandAddress(row, SYNCHRONIZE_ADDRESS, type),
-new CommandOptions(parseDirectExecute(row), parseQualifier(row), isPassThrough ? parseKinds(row) : Set.of()));
-}
+                new CommandOptions(
+                        parseDirectExecute(row), parseQualifier(row), isPassThrough ? parseKinds(row) : Set.of()));
+    }
 
-private static @Nullable Boolean parseDirectExecute(Row row) {
-return switch (row.get(DIRECT_EXECUTE).toLowerCase(Locale.ROOT)) {
-case "" -> null;
-case "true", "yes", "1" -> true;
-case "false", "no", "0" -> false;
-default -> throw createCellError(row, DIRECT_EXECUTE, "true, false or an empty cell");
-};
-}
+    private static @Nullable Boolean parseDirectExecute(Row row) {
+        return switch (row.get(DIRECT_EXECUTE).toLowerCase(Locale.ROOT)) {
+            case "" -> null;
+            case "true", "yes", "1" -> true;
+            case "false", "no", "0" -> false;
+            default -> throw createCellError(row, DIRECT_EXECUTE, "true, false or an empty cell");
+        };
+    }
 
-private static @Nullable Integer parseQualifier(Row row) {
-String cell = row.get(COMMAND_QUALIFIER);
-if (cell.isEmpty()) {
-return null;
-}
-if (!INTEGER.matcher(cell).matches() || parseInteger(cell) > 3) {
-throw createCellError(row, COMMAND_QUALIFIER, "0, 1 (short pulse), 2 (long pulse), 3 (persistent) or an empty cell");
-}
-return parseInteger(cell);
-}
+    private static @Nullable Integer parseQualifier(Row row) {
+        String cell = row.get(COMMAND_QUALIFIER);
+        if (cell.isEmpty()) {
+            return null;
+        }
+        if (!INTEGER.matcher(cell).matches() || parseInteger(cell) > 3) {
+            throw createCellError(
+                    row, COMMAND_QUALIFIER, "0, 1 (short pulse), 2 (long pulse), 3 (persistent) or an empty cell");
+        }
+        return parseInteger(cell);
+    }
 
-private static Set<CommandKind> parseKinds(Row row) {
-Set<CommandKind> kinds = EnumSet.noneOf(CommandKind.class);
-for (String name : LIST_SEPARATOR.splitAsStream(row.get(COMMAND_TYPE)).filter(name -> !name.isEmpty()).toList()) {
-CommandKind kind = CommandKind.findByName(name);
-if (kind == null) {
-throw createCellError(row, COMMAND_TYPE, "any of " + Arrays.stream(CommandKind.values()).map(CommandKind::getName).toList() + ", or their ASDU types");
-}
-kinds.add(kind);
-}
-return kinds;
-}
+    private static Set<CommandKind> parseKinds(Row row) {
+        Set<CommandKind> kinds = EnumSet.noneOf(CommandKind.class);
+        for (String name : LIST_SEPARATOR
+                .splitAsStream(row.get(COMMAND_TYPE))
+                .filter(name -> !name.isEmpty())
+                .toList()) {
+            CommandKind kind = CommandKind.findByName(name);
+            if (kind == null) {
+                throw createCellError(
+                        row,
+                        COMMAND_TYPE,
+                        "any of "
+                                + Arrays.stream(CommandKind.values())
+                                        .map(CommandKind::getName)
+                                        .toList() + ", or their ASDU types");
+            }
+            kinds.add(kind);
+        }
+        return kinds;
+    }
 
     private static CommandType parseCommandType(Row row) {
         return switch (CsvTable.normalizeName(row.get(COMMAND_TYPE))) {

@@ -1,8 +1,5 @@
 package io.interlock.iec104.pointlist;
 
-import java.util.Set;
-
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +14,7 @@ import io.interlock.iec104.pointlist.PointListValidator.Finding;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -49,9 +47,28 @@ class PointListTest {
                                 new PointAddress(
                                         id + "3", PointType.SINGLE_PAIR, 2, 1, 2, 0, CommandType.DOUBLE_INVERTED, 2, 0),
                                 new PointAddress(
-                                        id + "4", PointType.PASS_THROUGH, 2, 0, 0, 0, CommandType.DOUBLE, 3, 0, new CommandOptions(null, null, Set.of(CommandKind.DOUBLE, CommandKind.BITSTRING))),
+                                        id + "4",
+                                        PointType.PASS_THROUGH,
+                                        2,
+                                        0,
+                                        0,
+                                        0,
+                                        CommandType.DOUBLE,
+                                        3,
+                                        0,
+                                        new CommandOptions(
+                                                null, null, Set.of(CommandKind.DOUBLE, CommandKind.BITSTRING))),
                                 new PointAddress(
-                                        id + "2", PointType.SINGLE_INVERTED, 1, 2, 0, 0, CommandType.SINGLE, 2, 3, new CommandOptions(false, 0, Set.of())))))));
+                                        id + "2",
+                                        PointType.SINGLE_INVERTED,
+                                        1,
+                                        2,
+                                        0,
+                                        0,
+                                        CommandType.SINGLE,
+                                        2,
+                                        3,
+                                        new CommandOptions(false, 0, Set.of())))))));
         byte[] table = PointListCsv.formatTable(pointList);
         assertThat(PointListCsv.parseTable(table)).isEqualTo(pointList);
         assertThat(new String(table, UTF_8)).doesNotContainPattern("\n\"?[=-]");
@@ -101,25 +118,27 @@ class PointListTest {
     }
 
     @ParameterizedTest
-@CsvSource(delimiter = '|', textBlock = """
+    @CsvSource(delimiter = '|', textBlock = """
         A,T,pass_through,5,,7,"47, C_DC_NA_1" | row 'T' allows single or double commands, but switch 'Q0' has no command_address
         A,T,pass_through,5,,7,100             | column "command_type" is "100"
         A,Q1,double,5,2,7,,sometimes          | column "direct_execute" is "sometimes"
         A,Q1,double,5,2,7,,TRUE,4             | column "command_qualifier" is "4"
         """)
-void rejectsInvalidCommandOptions(String row, String expectedMessage) {
-String header = "station,point,type,common_address,address,command_address,command_type,directExecute,commandQualifier\n";
+    void rejectsInvalidCommandOptions(String row, String expectedMessage) {
+        String header =
+                "station,point,type,common_address,address,command_address,command_type,directExecute,commandQualifier\n";
 
-assertThatThrownBy(() -> parseText(header + "A,Q0,double,5,1\n" + row)).hasMessageContaining(expectedMessage);
-}
+        assertThatThrownBy(() -> parseText(header + "A,Q0,double,5,1\n" + row)).hasMessageContaining(expectedMessage);
+    }
 
-@Test
-void keepsTheCanonicalLineOfARowWithoutCommandOptions() {
-assertThat(PointListCsv.formatRow("A", PointAddress.createMonitored("Q0", PointType.DOUBLE, 5, 1, 0))).isEqualTo("A,Q0,double,5,1,,,,,\n");
-}
+    @Test
+    void keepsTheCanonicalLineOfARowWithoutCommandOptions() {
+        assertThat(PointListCsv.formatRow("A", PointAddress.createMonitored("Q0", PointType.DOUBLE, 5, 1, 0)))
+                .isEqualTo("A,Q0,double,5,1,,,,,\n");
+    }
 
-@Test
-void survivesMutatedInput() {
+    @Test
+    void survivesMutatedInput() {
         MutationFuzzer.fuzzDecoder((TABLE + "A,VT,float,5,2,1.5e-3\n").getBytes(UTF_8), PointListCsv::parseTable);
     }
 

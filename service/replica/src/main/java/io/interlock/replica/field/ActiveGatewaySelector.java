@@ -52,8 +52,8 @@ final class ActiveGatewaySelector {
 
         boolean isGatewayResponsive(String gateway);
 
-        /** Returns whether a gateway of {@code station} may still tell a new leader that it is active. */
-        boolean isAwaitingGateway(String station);
+        /** Returns whether {@code standby} has only just reached the leader, so that the active gateway may be about to. */
+        boolean isAwaitingGateway(String station, String standby);
 
         boolean hasForeignMaster(String station);
 
@@ -139,7 +139,7 @@ final class ActiveGatewaySelector {
         Member standby = findStandbyMember();
         if (standby != null
                 && (isUrgent || !isBackingOff(nowNs))
-                && stations.stream().noneMatch(environment::isAwaitingGateway)) {
+                && stations.stream().noneMatch(station -> environment.isAwaitingGateway(station, standby.gateway))) {
             pendingStart = new Timestamp(standby.gateway, nowNs);
             environment.sendActivation(standby.gateway, stations.getFirst(), true);
         }

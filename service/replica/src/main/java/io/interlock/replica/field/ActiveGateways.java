@@ -1,5 +1,6 @@
 package io.interlock.replica.field;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.AlarmCode;
@@ -16,11 +17,10 @@ import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.sequencer.Sequencer;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link ActiveGatewaySelector}s of one term, and their connection to the leader's state and gateways. */
@@ -37,8 +37,11 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private final Map<String, GatewaySession> sessionByGateway;
     private final long startNs;
     private final Map<String, ActiveGatewaySelector> selectorsByStation = new LinkedHashMap<>();
-    private final Set<String> reportedGateways = new HashSet<>();
+    private final Map<String, Contact> contactsByGateway = new HashMap<>();
     private final Map<Recipient, List<String>> unsentStations = new LinkedHashMap<>();
+
+    /** A session that has reported its connections, and has been responsive since {@code startNs}. */
+    private record Contact(GatewaySession session, long startNs) {}
 
     private record Recipient(String gateway, boolean isActive) {}
 
@@ -52,7 +55,11 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
 
     void applyReport(String gateway, GatewayToReplica.ConnectionReport report) {
         long nowNs = loop.getMonotonicTimeNs();
-        reportedGateways.add(gateway);
+        GatewaySession session = requireNonNull(sessionByGateway.get(gateway));
+        contactsByGateway.compute(
+                gateway,
+                (key, contact) ->
+                        contact != null && contact.session().equals(session) ? contact : new Contact(session, nowNs));
         for (ConnectionState connection : report.connections()) {
             ActiveGatewaySelector selector = selectorsByStation.computeIfAbsent(
                     connection.stations().getFirst(), station -> new ActiveGatewaySelector(this));
@@ -63,12 +70,15 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     }
 
     void removeGateway(String gateway) {
+        contactsByGateway.remove(gateway);
         selectorsByStation.values().forEach(selector -> selector.removeGateway(gateway));
         updateSelections();
     }
 
     void updateSelections() {
         long nowNs = loop.getMonotonicTimeNs();
+        contactsByGateway.replaceAll((gateway, contact) ->
+                contact.session().isResponsive() ? contact : new Contact(contact.session(), nowNs));
         selectorsByStation.values().forEach(selector -> selector.updateSelection(nowNs));
         flushActivations();
     }
@@ -91,9 +101,14 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     }
 
     @Override
-    public boolean isAwaitingGateway(String station) {
-        StationLink link = isAwaitingGateways() ? findLink(station) : null;
-        return link != null && !reportedGateways.containsAll(link.gateways());
+    public boolean isAwaitingGateway(String station, String standby) {
+        Contact contact = contactsByGateway.get(standby);
+        if (contact != null && loop.getMonotonicTimeNs() - contact.startNs() >= REPORT_TIMEOUT_NS) {
+            return false;
+        }
+        // The logged links cannot tell: a leader without a quorum loses every gateway.
+        return !sequencer.getSpeculativeState().getSupervision().getEvidence(station).setups().keySet().stream()
+                .allMatch(gateway -> contactsByGateway.containsKey(gateway) && isGatewayResponsive(gateway));
     }
 
     @Override

@@ -1,23 +1,22 @@
 package io.interlock.faultharness.cluster;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Set;
-import io.interlock.simulator.iec104.OutstationBehavior;
-import io.interlock.simulator.SimulatorConfiguration;
-import java.util.Map;
-import java.util.stream.Collectors;
-
 
 import io.interlock.client.ClusterFile;
 import io.interlock.faultharness.recording.Recorder;
 import io.interlock.faultharness.recording.ScadaCommand;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
+import io.interlock.simulator.SimulatorConfiguration;
+import io.interlock.simulator.iec104.OutstationBehavior;
 import io.interlock.simulator.scada.ScadaMaster;
 import io.interlock.simulator.scada.ScadaSystem;
 import io.interlock.transport.NettyNetwork;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Sends commands through the SCADA proxies of a cluster with generated point lists, and records them. Thread-safe. */
 public final class ScadaClient implements AutoCloseable {
@@ -30,12 +29,13 @@ public final class ScadaClient implements AutoCloseable {
                 ModelFiles.read(modelFile),
                 NettyNetwork.createPlain(),
                 Json.read(clusterFile, ClusterFile.class).listProxyAddresses(),
-                readBehaviors(fieldDirectory.resolve("simulator.json")), station -> asdu -> {});
-}
+                readBehaviors(fieldDirectory.resolve("simulator.json")),
+                station -> asdu -> {});
+    }
 
-public boolean requiresSelect(String device) {
-return scada.requiresSelect(device);
-}
+    public boolean requiresSelect(String device) {
+        return scada.requiresSelect(device);
+    }
 
     public boolean hasDevice(String device) {
         return scada.hasDevice(device);
@@ -56,12 +56,14 @@ return scada.requiresSelect(device);
         scada.close();
     }
 
-private static Map<String, Set<OutstationBehavior>> readBehaviors(Path simulatorFile) {
-if (!Files.exists(simulatorFile)) {
-return Map.of();
-}
-return Json.read(simulatorFile, SimulatorConfiguration.class).stations().stream()
-.filter(station -> station.iec104() != null)
-.collect(Collectors.toMap(SimulatorConfiguration.HostedStation::id, station -> requireNonNull(station.iec104()).behaviors()));
-}
+    private static Map<String, Set<OutstationBehavior>> readBehaviors(Path simulatorFile) {
+        if (!Files.exists(simulatorFile)) {
+            return Map.of();
+        }
+        return Json.read(simulatorFile, SimulatorConfiguration.class).stations().stream()
+                .filter(station -> station.iec104() != null)
+                .collect(Collectors.toMap(
+                        SimulatorConfiguration.HostedStation::id,
+                        station -> requireNonNull(station.iec104()).behaviors()));
+    }
 }

@@ -2,7 +2,6 @@ package io.interlock.faultharness.workload;
 
 import io.interlock.faultharness.cluster.ScadaClient;
 import io.interlock.faultharness.grid.Grid;
-import io.interlock.faultharness.recording.ScadaCommand;
 import io.interlock.faultharness.recording.Timing;
 import java.util.List;
 import java.util.Random;
@@ -41,7 +40,8 @@ final class ScadaScenario {
     /** Selects the opening of closed load-breaking devices, runs {@code action}, and then executes the selections. */
     void runBetweenSelectAndExecute(Runnable action) {
         List<String> selected = context.targets().loadBreakingSwitches.stream()
-                .filter(device -> device.isNormallyClosed() && scada.hasDevice(device.id()) && scada.requiresSelect(device.id()))
+                .filter(device ->
+                        device.isNormallyClosed() && scada.hasDevice(device.id()) && scada.requiresSelect(device.id()))
                 .map(Grid.Point::id)
                 .limit(MAX_SELECTS)
                 .filter(device -> scada.sendCommand("SELECT", device, false).hasPositiveConfirmation())
@@ -54,7 +54,9 @@ final class ScadaScenario {
         Random random = context.random();
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
             boolean requiresSelect = scada.requiresSelect(device);
-if (requiresSelect && scada.sendCommand("SELECT", device, isClose).hasNegativeConfirmation() && random.nextInt(4) > 0) {
+            if (requiresSelect
+                    && scada.sendCommand("SELECT", device, isClose).hasNegativeConfirmation()
+                    && random.nextInt(4) > 0) {
                 return;
             }
             Timing.sleepMs(random.nextInt(1_000));

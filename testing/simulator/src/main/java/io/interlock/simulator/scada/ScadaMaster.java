@@ -1,10 +1,5 @@
 package io.interlock.simulator.scada;
 
-import java.util.Set;
-import io.interlock.simulator.iec104.OutstationBehavior;
-import java.util.Map;
-
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -19,6 +14,7 @@ import io.interlock.iec104.link.LinkLayer;
 import io.interlock.iec104.link.LinkParameters;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
+import io.interlock.simulator.iec104.OutstationBehavior;
 import io.interlock.transport.Cancellable;
 import io.interlock.transport.Connection;
 import io.interlock.transport.ConnectionHandler;
@@ -30,6 +26,8 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,8 +50,8 @@ public final class ScadaMaster implements AutoCloseable {
     private final List<String> addresses;
     private final PointList.StationAddresses station;
     private final Set<OutstationBehavior> behaviors;
-private final Consumer<byte[]> asduListener;
-private final Map<Asdu, Integer> untaggedRequestCounts = new ConcurrentHashMap<>();
+    private final Consumer<byte[]> asduListener;
+    private final Map<Asdu, Integer> untaggedRequestCounts = new ConcurrentHashMap<>();
     private volatile @Nullable Session session;
     private volatile boolean isClosed;
     private final AtomicLong lastTimeTagMs = new AtomicLong();
@@ -89,8 +87,10 @@ private final Map<Asdu, Integer> untaggedRequestCounts = new ConcurrentHashMap<>
             EventLoop loop,
             Network network,
             List<String> addresses,
-            PointList.StationAddresses station, Set<OutstationBehavior> behaviors, Consumer<byte[]> asduListener) {
-this.behaviors = behaviors;
+            PointList.StationAddresses station,
+            Set<OutstationBehavior> behaviors,
+            Consumer<byte[]> asduListener) {
+        this.behaviors = behaviors;
         this.loop = loop;
         this.network = network;
         this.addresses = addresses;
@@ -106,17 +106,20 @@ this.behaviors = behaviors;
     }
 
     boolean requiresSelect() {
-return !behaviors.contains(OutstationBehavior.DIRECT_EXECUTE);
-}
+        return !behaviors.contains(OutstationBehavior.DIRECT_EXECUTE);
+    }
 
-/** Gives each request a distinct time tag or else originator address, which identifies its responses and its decision. */
+    /** Gives each request a distinct time tag or else originator address, which identifies its responses and its decision. */
     public Responses sendCommand(Step step, PointAddress point, boolean isClose, boolean synchronize) {
         long timeMs = lastTimeTagMs.updateAndGet(last -> Math.max(last + 1, System.currentTimeMillis()));
-        int qualifier =
-                point.commandType().encodeState(isClose) | (step == Step.EXECUTE ? 0 : InformationObject.SELECT)
-| (behaviors.contains(OutstationBehavior.PULSE_QUALIFIER) ? 1 << InformationObject.COMMAND_QUALIFIER_SHIFT : 0);
-boolean hasTimeTag = !behaviors.contains(OutstationBehavior.UNTAGGED_COMMANDS);
-Asdu content = Asdu.of(point.commandType().getAsduType(hasTimeTag),
+        int qualifier = point.commandType().encodeState(isClose)
+                | (step == Step.EXECUTE ? 0 : InformationObject.SELECT)
+                | (behaviors.contains(OutstationBehavior.PULSE_QUALIFIER)
+                        ? 1 << InformationObject.COMMAND_QUALIFIER_SHIFT
+                        : 0);
+        boolean hasTimeTag = !behaviors.contains(OutstationBehavior.UNTAGGED_COMMANDS);
+        Asdu content = Asdu.of(
+                point.commandType().getAsduType(hasTimeTag),
                 step == Step.DESELECT ? Cause.DEACTIVATION : Cause.ACTIVATION,
                 point.commonAddress(),
                 List.of(new InformationObject(
@@ -124,7 +127,9 @@ Asdu content = Asdu.of(point.commandType().getAsduType(hasTimeTag),
                         qualifier,
                         0,
                         hasTimeTag ? TimeTag.encodeInstant(Instant.ofEpochMilli(timeMs), ZoneOffset.UTC) : 0)));
-Asdu request = hasTimeTag ? content : content.withOriginatorAddress(untaggedRequestCounts.merge(content, 1, Integer::sum) & 0xFF);
+        Asdu request = hasTimeTag
+                ? content
+                : content.withOriginatorAddress(untaggedRequestCounts.merge(content, 1, Integer::sum) & 0xFF);
         Responses responses = new Responses(
                 HexFormat.of().formatHex(AsduCodec.encodeAsdu(request)),
                 new CompletableFuture<>(),
@@ -234,7 +239,7 @@ Asdu request = hasTimeTag ? content : content.withOriginatorAddress(untaggedRequ
             PendingRequest match = pending.stream()
                     .filter(candidate -> candidate.request().type() == response.type()
                             && candidate.request().originatorAddress() == response.originatorAddress()
-&& candidate.request().objects().equals(response.objects())
+                            && candidate.request().objects().equals(response.objects())
                             && candidate.responses().confirmation().isDone() == isTermination)
                     .findFirst()
                     .orElse(null);

@@ -1,9 +1,5 @@
 package io.interlock.simulator.scada;
 
-import io.interlock.simulator.iec104.OutstationBehavior;
-import java.util.Set;
-
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -12,6 +8,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointListGenerator;
+import io.interlock.simulator.iec104.OutstationBehavior;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.NettyNetwork;
 import io.interlock.transport.Network;
@@ -21,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,21 +40,27 @@ public final class ScadaSystem implements AutoCloseable {
             Network network,
             Map<String, List<String>> addressesByStation,
             Function<String, Consumer<byte[]>> listenerFactory) {
-this(model, network, addressesByStation, Map.of(), listenerFactory);
-}
+        this(model, network, addressesByStation, Map.of(), listenerFactory);
+    }
 
-/** Dials stations whose addresses and commands are those of {@code behaviorsByStation}. */
-public ScadaSystem(ModelDefinition model, Network network, Map<String, List<String>> addressesByStation, Map<String, Set<OutstationBehavior>> behaviorsByStation, Function<String, Consumer<byte[]>> listenerFactory) {
-PointList pointList = PointListGenerator.generatePointList(model);
+    /** Dials stations whose addresses and commands are those of {@code behaviorsByStation}. */
+    public ScadaSystem(
+            ModelDefinition model,
+            Network network,
+            Map<String, List<String>> addressesByStation,
+            Map<String, Set<OutstationBehavior>> behaviorsByStation,
+            Function<String, Consumer<byte[]>> listenerFactory) {
+        PointList pointList = PointListGenerator.generatePointList(model);
 
         addressesByStation.forEach((stationId, addresses) -> {
             if (mastersByStation.size() % STATIONS_PER_THREAD == 0) {
                 loops.add(new NettyEventLoop("scada-" + loops.size()));
             }
             Set<OutstationBehavior> behaviors = behaviorsByStation.getOrDefault(stationId, Set.of());
-PointList.StationAddresses station = OutstationBehavior.adaptAddresses(pointList.getStation(stationId), behaviors);
-            ScadaMaster master =
-                    new ScadaMaster(loops.getLast(), network, addresses, station, behaviors, listenerFactory.apply(stationId));
+            PointList.StationAddresses station =
+                    OutstationBehavior.adaptAddresses(pointList.getStation(stationId), behaviors);
+            ScadaMaster master = new ScadaMaster(
+                    loops.getLast(), network, addresses, station, behaviors, listenerFactory.apply(stationId));
             mastersByStation.put(stationId, master);
             station.points().forEach(point -> controlsByDevice.put(point.point(), new Control(master, point)));
         });
@@ -92,10 +96,10 @@ PointList.StationAddresses station = OutstationBehavior.adaptAddresses(pointList
     }
 
     public boolean requiresSelect(String device) {
-return requireNonNull(controlsByDevice.get(device), device).master().requiresSelect();
-}
+        return requireNonNull(controlsByDevice.get(device), device).master().requiresSelect();
+    }
 
-public ScadaMaster.Responses sendCommand(
+    public ScadaMaster.Responses sendCommand(
             ScadaMaster.Step step, String device, boolean isClose, boolean synchronize) {
         Control control = requireNonNull(controlsByDevice.get(device), device);
         return control.master().sendCommand(step, control.point(), isClose, synchronize);

@@ -50,7 +50,7 @@ abstract class AbstractOutstationTest {
     final CommittedLog log = new CommittedLog(world, group.getInitialSnapshot(), List.of());
     String allowedClient = "127.0.0.1";
     String proxyUser = PROXY_USER;
-String pointList = SingleMasterOutstation.POINT_LIST;
+    String pointList = SingleMasterOutstation.POINT_LIST;
 
     @TempDir
     Path directory;

@@ -1,34 +1,12 @@
 package io.interlock.systemtests.proxy;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.interlock.core.api.AlarmCode;
-import io.interlock.core.api.Decision;
-import io.interlock.core.api.Permit;
-import io.interlock.core.api.PermitState;
-import io.interlock.core.api.Request;
-import io.interlock.core.api.RuleOverride;
-import io.interlock.core.api.StationLink;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.model.Action;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.state.log.LogEntry;
 import io.interlock.iec104.link.LinkLayer;
-import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.transport.Identity;
 import io.interlock.transport.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A SCADA behind the proxy. An ASDU reads: type and count, cause and originator, common address, object address, element. */
 abstract class AbstractProxyTest extends AbstractOutstationTest {
@@ -86,8 +64,7 @@ abstract class AbstractProxyTest extends AbstractOutstationTest {
         assertThat(sendRequest(EXECUTE_CLOSE)).containsExactly(CONFIRMED, TERMINATED);
     }
 
-
-static String removeSpaces(String asdu) {
-return asdu.replace(" ", "");
-}
+    static String removeSpaces(String asdu) {
+        return asdu.replace(" ", "");
+    }
 }

@@ -135,7 +135,11 @@ class ProxyInteroperabilityTest implements ConnectionEventListener {
         Path file = directory.resolve("iec104.json");
         Json.write(
                 file,
-                Map.of("pointList", "rtu.csv", "stations", List.of(Map.of("station", station, "address", address, "requireVerified", false))));
+                Map.of(
+                        "pointList",
+                        "rtu.csv",
+                        "stations",
+                        List.of(Map.of("station", station, "address", address, "requireVerified", false))));
         return file;
     }
 

@@ -1,223 +1,236 @@
 package io.interlock.systemtests.proxy;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import io.interlock.core.api.Permit;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.interlock.core.api.Request;
-import io.interlock.core.api.PermitState;
-import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.interlock.core.api.StationLink;
-import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import io.interlock.core.state.log.EntryContent;
+import static org.assertj.core.api.Assertions.assertThat;
 
-
-import io.interlock.replica.simulation.SimulatedReplica;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.StationLink;
 import io.interlock.core.model.Action;
+import io.interlock.core.state.log.EntryContent;
+import io.interlock.replica.simulation.SimulatedReplica;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Apart from refusals, the SCADA and the outstation see what they would see without the proxy. */
 class ProxyTransparencyTest extends AbstractProxyTest {
-private static final String OPTIONS_HEADER = "station,point,type,common_address,address,command_address,command_type,direct_execute,command_qualifier\n";
+    private static final String OPTIONS_HEADER =
+            "station,point,type,common_address,address,command_address,command_type,direct_execute,command_qualifier\n";
 
-@ParameterizedTest
-@CsvSource({
-"3b01 0607 0500 110000 86 0000000001011b, 3b01 0607 0500 110000 06 f401000001011b",
-"2d01 0600 0500 110000 89, 2d01 0600 0500 110000 09",
-", 2e01 0603 0500 110000 0e"
-})
-void outstationGetsTheFramesOfTheScada(String select, String execute) throws IOException {
-startProxy(", 'directExecute': true, 'commandQualifier': 3, 'originatorAddress': 9");
-List<String> frames = Stream.of(select, execute).filter(Objects::nonNull).toList();
+    @ParameterizedTest
+    @CsvSource({
+        "3b01 0607 0500 110000 86 0000000001011b, 3b01 0607 0500 110000 06 f401000001011b",
+        "2d01 0600 0500 110000 89, 2d01 0600 0500 110000 09",
+        ", 2e01 0603 0500 110000 0e"
+    })
+    void outstationGetsTheFramesOfTheScada(String select, String execute) throws IOException {
+        startProxy(", 'directExecute': true, 'commandQualifier': 3, 'originatorAddress': 9");
+        List<String> frames =
+                Stream.of(select, execute).filter(Objects::nonNull).toList();
 
-for (String frame : frames) {
-scada.sendAsdu(frame);
-runForMs(500);
-}
+        for (String frame : frames) {
+            scada.sendAsdu(frame);
+            runForMs(500);
+        }
 
-assertThat(outstation.requests).isEqualTo(frames.stream().map(AbstractProxyTest::removeSpaces).toList());
-assertThat(log.listChanges(Permit.class).getLast().state()).isEqualTo(PermitState.COMPLETED);
-}
+        assertThat(outstation.requests)
+                .isEqualTo(frames.stream().map(AbstractProxyTest::removeSpaces).toList());
+        assertThat(log.listChanges(Permit.class).getLast().state()).isEqualTo(PermitState.COMPLETED);
+    }
 
-/** The execute follows after 13 s, with the time 01:00:13. */
-@ParameterizedTest
-@CsvSource({"0000000101011b, c832000101011b", "0000000001011b, 0000000001011b"})
-void selectThatWaitedForTheOperatorStaysAsOutdatedAsItWas(String selectTag, String expectedTag) throws IOException {
-startProxy("");
-sendRequest("3b01 0600 0500 110000 82" + selectTag);
-runForMs(10_000);
-sendRequest("3b01 0600 0500 110000 02 c832000101011b");
+    /** The execute follows after 13 s, with the time 01:00:13. */
+    @ParameterizedTest
+    @CsvSource({"0000000101011b, c832000101011b", "0000000001011b, 0000000001011b"})
+    void selectThatWaitedForTheOperatorStaysAsOutdatedAsItWas(String selectTag, String expectedTag) throws IOException {
+        startProxy("");
+        sendRequest("3b01 0600 0500 110000 82" + selectTag);
+        runForMs(10_000);
+        sendRequest("3b01 0600 0500 110000 02 c832000101011b");
 
-assertThat(outstation.requests.getFirst()).endsWith("82" + expectedTag);
-}
+        assertThat(outstation.requests.getFirst()).endsWith("82" + expectedTag);
+    }
 
-@Test
-void executeKeepsItsTimeTagAfterTheScadaDisconnects() throws IOException {
-startProxy(", 'directExecute': true");
-String execute = "3b01 0600 0500 110000 02 0000000001011b";
-group.runOnAppend(entry -> entry.content() instanceof EntryContent.Answer, leader -> scada.connection.close("test"));
+    @Test
+    void executeKeepsItsTimeTagAfterTheScadaDisconnects() throws IOException {
+        startProxy(", 'directExecute': true");
+        String execute = "3b01 0600 0500 110000 02 0000000001011b";
+        group.runOnAppend(
+                entry -> entry.content() instanceof EntryContent.Answer, leader -> scada.connection.close("test"));
 
-sendRequest(execute);
+        sendRequest(execute);
 
-assertThat(outstation.requests).containsExactly(removeSpaces(execute));
-}
+        assertThat(outstation.requests).containsExactly(removeSpaces(execute));
+    }
 
-@Test
-void gatewaysOwnRequestsFollowTheSettingsOfTheRowAndStation() throws IOException {
-pointList = OPTIONS_HEADER + "A,SPARE,double,5,1,17,,true,1\nA,FEEDER,double,5,2,18\nA,EARTH,double,5,3,19\n";
-List<String> originators = new ArrayList<>();
-outstation.requestInterceptor = request -> !originators.add(request.substring(6, 8));
-startProxy(", 'commandQualifier': 2, 'originatorAddress': 7, 'commandTimeTags': false");
+    @Test
+    void gatewaysOwnRequestsFollowTheSettingsOfTheRowAndStation() throws IOException {
+        pointList = OPTIONS_HEADER + "A,SPARE,double,5,1,17,,true,1\nA,FEEDER,double,5,2,18\nA,EARTH,double,5,3,19\n";
+        List<String> originators = new ArrayList<>();
+        outstation.requestInterceptor = request -> !originators.add(request.substring(6, 8));
+        startProxy(", 'commandQualifier': 2, 'originatorAddress': 7, 'commandTimeTags': false");
 
-submitRequest("alice", new Request.Command("close", "SPARE", Action.CLOSE, false, null, true));
-runForMs(1_000);
+        submitRequest("alice", new Request.Command("close", "SPARE", Action.CLOSE, false, null, true));
+        runForMs(1_000);
 
-assertThat(outstation.requests).containsExactly("2e010607050011000006");
-assertThat(originators).containsOnly("07");
-}
+        assertThat(outstation.requests).containsExactly("2e010607050011000006");
+        assertThat(originators).containsOnly("07");
+    }
 
-@Test
-void directExecuteFollowsAnAbandonedSelect() throws IOException {
-startProxy(", 'directExecute': true");
-sendRequest(SELECT_CLOSE);
-runForMs(30_000);
-outstation.setPosition(1, "02");
-runForMs(1_000);
+    @Test
+    void directExecuteFollowsAnAbandonedSelect() throws IOException {
+        startProxy(", 'directExecute': true");
+        sendRequest(SELECT_CLOSE);
+        runForMs(30_000);
+        outstation.setPosition(1, "02");
+        runForMs(1_000);
 
-assertThat(sendRequest("2e01 0600 0500 110000 01")).containsExactly(CONFIRMED, TERMINATED);
-}
+        assertThat(sendRequest("2e01 0600 0500 110000 01")).containsExactly(CONFIRMED, TERMINATED);
+    }
 
-@ParameterizedTest
-@CsvSource({
-"'', 2e01 0600 0500 200000 02, 6c",
-"'', 3001 0600 0500 200000 010000, 07",
-"double, 2e01 0600 0500 200000 02, 07",
-"double, 2f01 0600 0500 200000 02, 6c",
-"step bitstring, 3301 0600 0500 200000 ffffffff, 07",
-"'', 7001 0600 0500 630000 0000803f01, 07",
-"'', 7a01 0d00 0500 630000 01000001, 07",
-"'', 7001 0600 ffff 630000 0000803f01, 47",
-"'', 6901 0600 0500 000000 01, 6c"
-})
-void relaysOnlyTheTypesThatTheRowOrStationAllows(String commandType, String request, String expectedCause) throws IOException {
-pointList = pointList.replace("command_address", "command_address,command_type").replace(",32", ",32," + commandType);
-startProxy(", 'relayedTypes': [112, 122]");
+    @ParameterizedTest
+    @CsvSource({
+        "'', 2e01 0600 0500 200000 02, 6c",
+        "'', 3001 0600 0500 200000 010000, 07",
+        "double, 2e01 0600 0500 200000 02, 07",
+        "double, 2f01 0600 0500 200000 02, 6c",
+        "step bitstring, 3301 0600 0500 200000 ffffffff, 07",
+        "'', 7001 0600 0500 630000 0000803f01, 07",
+        "'', 7a01 0d00 0500 630000 01000001, 07",
+        "'', 7001 0600 ffff 630000 0000803f01, 47",
+        "'', 6901 0600 0500 000000 01, 6c"
+    })
+    void relaysOnlyTheTypesThatTheRowOrStationAllows(String commandType, String request, String expectedCause)
+            throws IOException {
+        pointList = pointList
+                .replace("command_address", "command_address,command_type")
+                .replace(",32", ",32," + commandType);
+        startProxy(", 'relayedTypes': [112, 122]");
 
-assertThat(sendRequest(request)).containsExactly(expectedCause);
-assertThat(outstation.requests).hasSize(expectedCause.equals(CONFIRMED) ? 1 : 0);
-}
+        assertThat(sendRequest(request)).containsExactly(expectedCause);
+        assertThat(outstation.requests).hasSize(expectedCause.equals(CONFIRMED) ? 1 : 0);
+    }
 
-@Test
-void relaysEverythingForTheCommonAddressOfAShadowStationOnASharedOutstation() throws IOException {
-pointList += "B,tap changer,pass_through,6,,32\n";
-startProxy("}, {'station': 'B', 'address': 'rtu:2404', 'shadow': true");
+    @Test
+    void relaysEverythingForTheCommonAddressOfAShadowStationOnASharedOutstation() throws IOException {
+        pointList += "B,tap changer,pass_through,6,,32\n";
+        startProxy("}, {'station': 'B', 'address': 'rtu:2404', 'shadow': true");
 
-assertThat(sendRequest("2f01 0600 0600 400000 02")).containsExactly(CONFIRMED);
-assertThat(sendRequest("2f01 0600 0500 400000 02")).containsExactly("6f");
-}
+        assertThat(sendRequest("2f01 0600 0600 400000 02")).containsExactly(CONFIRMED);
+        assertThat(sendRequest("2f01 0600 0500 400000 02")).containsExactly("6f");
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void relaysOnceAValueThatOnlyPollsReturn(boolean isShadow) throws IOException {
-outstation.furtherReplies = List.of("0b82 1400 0500 640000 0a0000 0b0000", "0101 1400 0500 700000 00");
-startProxy(", 'shadow': " + isShadow);
-sendRequest(INTERROGATION);
-scada.received.clear();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void relaysOnceAValueThatOnlyPollsReturn(boolean isShadow) throws IOException {
+        outstation.furtherReplies = List.of("0b82 1400 0500 640000 0a0000 0b0000", "0101 1400 0500 700000 00");
+        startProxy(", 'shadow': " + isShadow);
+        sendRequest(INTERROGATION);
+        scada.received.clear();
 
-outstation.furtherReplies = List.of("0b82 1400 0500 640000 0a0000 630000", "0101 1400 0500 700000 01");
-runForMs(5_000);
+        outstation.furtherReplies = List.of("0b82 1400 0500 640000 0a0000 630000", "0101 1400 0500 700000 01");
+        runForMs(5_000);
 
-assertThat(scada.received).containsExactly("0b0101000500650000630000", "01010200050070000001");
-}
+        assertThat(scada.received).containsExactly("0b0101000500650000630000", "01010200050070000001");
+    }
 
-@Test
-void cachedReplyDoesNotRevertAnEvent() throws IOException {
-startProxy("");
-runForMs(1_000);
+    @Test
+    void cachedReplyDoesNotRevertAnEvent() throws IOException {
+        startProxy("");
+        runForMs(1_000);
 
-outstation.active.sendAsdu("0301 0300 0500 010000 02");
-runForMs(5_000);
+        outstation.active.sendAsdu("0301 0300 0500 010000 02");
+        runForMs(5_000);
 
-assertThat(scada.received).containsExactly("03010300050001000002");
-}
+        assertThat(scada.received).containsExactly("03010300050001000002");
+    }
 
-@ParameterizedTest
-@ValueSource(strings = {"0101 9400 0500 700000 01", "0101 1400 0900 700000 01", "0100 1400 0500"})
-void unusualAsduOfEachReplyReachesOnlyTheScadasInterrogation(String asdu) throws IOException {
-outstation.furtherReplies = List.of(asdu);
-startProxy("");
+    @ParameterizedTest
+    @ValueSource(strings = {"0101 9400 0500 700000 01", "0101 1400 0900 700000 01", "0100 1400 0500"})
+    void unusualAsduOfEachReplyReachesOnlyTheScadasInterrogation(String asdu) throws IOException {
+        outstation.furtherReplies = List.of(asdu);
+        startProxy("");
 
-for (int index = 0; index < 2; index++) {
-assertThat(sendRequest(INTERROGATION)).containsExactly(CONFIRMED, TERMINATED);
-assertThat(scada.received).hasSize(5).element(3).isEqualTo(removeSpaces(asdu));
-}
-}
+        for (int index = 0; index < 2; index++) {
+            assertThat(sendRequest(INTERROGATION)).containsExactly(CONFIRMED, TERMINATED);
+            assertThat(scada.received).hasSize(5).element(3).isEqualTo(removeSpaces(asdu));
+        }
+    }
 
-@Test
-void interrogationsThatTakeLongerThanThePollTimeoutComplete() throws IOException {
-startProxy("");
-outstation.requestInterceptor = request -> {
-LinkEnd connection = outstation.active;
-connection.sendAsdu("6401 0700 0500 000000 14");
-for (int second = 1; second <= 12; second++) {
-String asdu = second == 12 ? "6401 0a00 0500 000000 14" : "0101 1400 0500 %02x0100 00".formatted(second);
-scadaProcess.schedule(SECONDS.toNanos(second), () -> connection.sendAsdu(asdu));
-}
-return true;
-};
-runForMs(1_000);
+    @Test
+    void interrogationsThatTakeLongerThanThePollTimeoutComplete() throws IOException {
+        startProxy("");
+        outstation.requestInterceptor = request -> {
+            LinkEnd connection = outstation.active;
+            connection.sendAsdu("6401 0700 0500 000000 14");
+            for (int second = 1; second <= 12; second++) {
+                String asdu =
+                        second == 12 ? "6401 0a00 0500 000000 14" : "0101 1400 0500 %02x0100 00".formatted(second);
+                scadaProcess.schedule(SECONDS.toNanos(second), () -> connection.sendAsdu(asdu));
+            }
+            return true;
+        };
+        runForMs(1_000);
 
-scada.sendAsdu(INTERROGATION);
-scada.sendAsdu(INTERROGATION);
-runForMs(70_000);
+        scada.sendAsdu(INTERROGATION);
+        scada.sendAsdu(INTERROGATION);
+        runForMs(70_000);
 
-assertThat(scada.received).hasSize(2 * 13);
-assertThat(scada.isStarted()).isTrue();
-}
+        assertThat(scada.received).hasSize(2 * 13);
+        assertThat(scada.isStarted()).isTrue();
+    }
 
-@ParameterizedTest
-@CsvSource({"pause, 3", "pause, 2", "kill, 3", "kill, 2", "partition, 3"})
-void returnOfAQuorumDisconnectsNobody(String fault, int replicaCount) throws IOException {
-startProxy("");
-for (int trial = 0; trial < 6; trial++) {
-List<SimulatedReplica> replicas = group.getReplicas().stream().skip(trial % (4 - replicaCount)).limit(replicaCount).toList();
-for (SimulatedReplica replica : replicas) {
-switch (fault) {
-case "pause" -> replica.getProcess().pause();
-case "kill" -> replica.cutPower();
-default -> Stream.of("g1", "g2", "r1", "r2", "r3").filter(host -> !host.equals(replica.getId())).forEach(host -> world.partition(host, replica.getId()));
-}
-}
-runForMs(1_500);
-outstation.setPosition(1, trial % 2 == 0 ? "02" : "01");
-runForMs(1_730L * trial);
-world.healWithBackoff();
-replicas.forEach(replica -> replica.getProcess().resume());
-replicas.forEach(SimulatedReplica::start);
-runForMs(1_000);
-group.waitUntil("a ready cluster", group::areAllReady);
-runForMs(4_000);
+    @ParameterizedTest
+    @CsvSource({"pause, 3", "pause, 2", "kill, 3", "kill, 2", "partition, 3"})
+    void returnOfAQuorumDisconnectsNobody(String fault, int replicaCount) throws IOException {
+        startProxy("");
+        for (int trial = 0; trial < 6; trial++) {
+            List<SimulatedReplica> replicas = group.getReplicas().stream()
+                    .skip(trial % (4 - replicaCount))
+                    .limit(replicaCount)
+                    .toList();
+            for (SimulatedReplica replica : replicas) {
+                switch (fault) {
+                    case "pause" -> replica.getProcess().pause();
+                    case "kill" -> replica.cutPower();
+                    default ->
+                        Stream.of("g1", "g2", "r1", "r2", "r3")
+                                .filter(host -> !host.equals(replica.getId()))
+                                .forEach(host -> world.partition(host, replica.getId()));
+                }
+            }
+            runForMs(1_500);
+            outstation.setPosition(1, trial % 2 == 0 ? "02" : "01");
+            runForMs(1_730L * trial);
+            world.healWithBackoff();
+            replicas.forEach(replica -> replica.getProcess().resume());
+            replicas.forEach(SimulatedReplica::start);
+            runForMs(1_000);
+            group.waitUntil("a ready cluster", group::areAllReady);
+            runForMs(4_000);
 
-assertThat(scada.isStarted()).as("trial %d", trial).isTrue();
-assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
-}
-assertThat(outstation.starts).hasSize(1);
-}
+            assertThat(scada.isStarted()).as("trial %d", trial).isTrue();
+            assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        }
+        assertThat(outstation.starts).hasSize(1);
+    }
 
-@Test
-void confirmedEventDoesNotStopMonitoringWithoutAQuorum() throws IOException {
-startProxy("");
-group.getReplicas().forEach(SimulatedReplica::cutPower);
-runForMs(2_000);
+    @Test
+    void confirmedEventDoesNotStopMonitoringWithoutAQuorum() throws IOException {
+        startProxy("");
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        runForMs(2_000);
 
-outstation.setPosition(1, "02");
-runForMs(3_000);
+        outstation.setPosition(1, "02");
+        runForMs(3_000);
 
-assertThat(sendRequest(INTERROGATION)).containsExactly(CONFIRMED, TERMINATED);
-}
+        assertThat(sendRequest(INTERROGATION)).containsExactly(CONFIRMED, TERMINATED);
+    }
 }

@@ -16,7 +16,6 @@ import io.interlock.core.model.Action;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
-import io.interlock.iec104.link.LinkLayer;
 import io.interlock.replica.simulation.SimulatedReplica;
 import io.interlock.transport.Identity;
 import io.interlock.transport.simulation.SimulatedProcess;
@@ -214,7 +213,7 @@ class ScadaProxyTest extends AbstractProxyTest {
         group.getReplicas().forEach(SimulatedReplica::start);
         runForMs(10_000);
         assertThat(outstation.requests).isEmpty();
-closeBreaker();
+        closeBreaker();
     }
 
     @Test

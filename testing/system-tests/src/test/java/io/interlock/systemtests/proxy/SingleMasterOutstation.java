@@ -32,9 +32,9 @@ final class SingleMasterOutstation {
     final List<String> starts = new ArrayList<>();
 
     /** The ASDUs that end each interrogation reply. */
-List<String> furtherReplies = List.of();
+    List<String> furtherReplies = List.of();
 
-int executeCount;
+    int executeCount;
     boolean rejectsCommands;
     /** Returns true if it has handled a request instead of this class. */
     Predicate<String> requestInterceptor = request -> false;
@@ -94,15 +94,15 @@ int executeCount;
                 sendMirror(hex, "07");
                 sendAsdu("0383 1400 0500 010000" + String.join("", states));
                 sendAsdu("0501 1400 0500 630000 0700");
-furtherReplies.forEach(this::sendAsdu);
+                furtherReplies.forEach(this::sendAsdu);
                 sendMirror(hex, "0a");
             } else {
                 requests.add(hex);
                 sendMirror(hex, rejectsCommands ? "47" : "07");
                 if (hex.matches("(2d|2e|3b)0106..0500" + "1[1-3]0000" + "0.*") && !rejectsCommands) {
-executeCount++;
-int state = (Integer.parseInt(hex.substring(18, 20), 16) & 3) + (hex.startsWith("2d") ? 1 : 0);
-setPosition(hex.charAt(13) - '0', "0" + state);
+                    executeCount++;
+                    int state = (Integer.parseInt(hex.substring(18, 20), 16) & 3) + (hex.startsWith("2d") ? 1 : 0);
+                    setPosition(hex.charAt(13) - '0', "0" + state);
                     sendMirror(hex, "0a");
                 }
             }
