@@ -23,7 +23,14 @@ import {
 } from "./dom.js";
 import { followList } from "./live-data.js";
 import { COMMAND_COLUMNS, createCursorTable, createLiveTable, createTablePage } from "./live-table.js";
-import { createFilters, formatCount, listFilterValues, matchesText, STATION_COLUMN } from "./page-parts.js";
+import {
+  createFilters,
+  createPageLink,
+  formatCount,
+  listFilterValues,
+  matchesText,
+  STATION_COLUMN,
+} from "./page-parts.js";
 import { getStationName } from "./station-names.js";
 
 const MAX_ACKNOWLEDGED_COUNT = 1000;
@@ -170,5 +177,6 @@ function createMovementsPage(tabs, parameters) {
 
 export function createAlarmsPage({ parameters }) {
   const tabs = createTabs(["Alarms", "Uncommanded movements"], parameters);
+  tabs.element.append(createPageLink("Alarm history", "journal", { kinds: "ALARM" }));
   return (tabs.selectedName === "Alarms" ? createActiveAlarmsPage : createMovementsPage)(tabs.element, parameters);
 }

@@ -36,7 +36,8 @@ export function createHeading(equipment) {
   ];
 }
 
-function createReading(equipment, state) {
+/** `lastKnown` describes the earlier value of an unknown point. */
+export function createReading(equipment, state, lastKnown) {
   if (!isPoint(equipment)) {
     const color = state.sections[equipment.section];
     return (
@@ -48,7 +49,7 @@ function createReading(equipment, state) {
     return createElement("p", { class: "reading" }, createBadge("OUT_OF_SERVICE"), " Its reading proves nothing.");
   }
   const reading = state.readings[equipment.id];
-  const lastKnown = createLastKnownValue(state, equipment.id);
+
   return (
     reading &&
     createElement("p", { class: "reading" }, "Reads ", createBadge(reading), lastKnown && [" Outdated: ", lastKnown])
@@ -81,7 +82,7 @@ export function createLiveState(equipment, state, shownPermit) {
       createTagActions(tag),
     );
   return [
-    createReading(equipment, state),
+    createReading(equipment, state, createLastKnownValue(state, equipment.id)),
     state.permits
       .filter((permit) => permit.device === equipment.id && permit.id !== shownPermit?.id)
       .map(createPermitNote),

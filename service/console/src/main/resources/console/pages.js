@@ -9,12 +9,14 @@ import { createAlarmsPage } from "./alarms-page.js";
 import { createCommissioningPage } from "./commissioning-page.js";
 import { createHealthPage } from "./health-page.js";
 import { createHistoryPage } from "./history-page.js";
+import { createJournalPage } from "./journal-page.js";
 import { createOrdersPage } from "./orders-page.js";
 import { createOverridesPage } from "./overrides-page.js";
 import { createOverviewPage } from "./overview-page.js";
 import { createPermitsPage } from "./permits-page.js";
 import { createPilotPage } from "./pilot-page.js";
 import { createPlansPage } from "./plans-page.js";
+import { createReplayPage } from "./replay-page.js";
 import { createStationPage } from "./station-page.js";
 import { createTagsPage } from "./tags-page.js";
 
@@ -28,6 +30,8 @@ export const PAGES = new Map([
   ["orders", { title: "Orders", create: createOrdersPage }],
   ["plans", { title: "Plans", create: createPlansPage }],
   ["history", { title: "History", create: createHistoryPage }],
+  ["journal", { title: "Journal", create: createJournalPage }],
+  ["replay", { title: "Replay", create: createReplayPage }],
   ["health", { title: "Health", create: createHealthPage, isInMenu: true }],
   ["commissioning", { title: "Commissioning", create: createCommissioningPage, isInMenu: true }],
   ["pilot", { title: "Shadow pilot", create: createPilotPage, isInMenu: true }],

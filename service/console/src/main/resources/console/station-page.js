@@ -14,6 +14,7 @@ import {
 } from "./dom.js";
 import { getElementType } from "./equipment.js";
 import { attachPanel, refreshCommand, selectEquipment, updatePanel } from "./equipment-panel.js";
+import { createPageLink } from "./page-parts.js";
 import { createLinkProblems, SHADOW_MODE_TEXT } from "./station-status.js";
 
 const ZOOM_STEP = 1.4;
@@ -25,7 +26,7 @@ const OPERATIONS_BY_PARAMETER = new Map([
   ["SYNCHRONIZE", { action: "CLOSE", synchronize: true }],
 ]);
 
-function createLegend() {
+export function createLegend() {
   return createElement(
     "div",
     { class: "legend" },
@@ -146,6 +147,8 @@ export function createStationPage({ parameters }) {
       createElement("span", { class: "if-current" }, createBadge(state.link.status)),
       state.shadow && createBadge("UNCHECKED"),
       state.tags.length > 0 && createElement("a", { href: "#tags" }, `Tags: ${state.tags.length}`),
+      createPageLink("Journal", "journal", { station }),
+      createPageLink("Replay", "replay", { id: station }),
     );
     updateChildren(
       warnings,

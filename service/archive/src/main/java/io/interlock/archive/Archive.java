@@ -20,8 +20,10 @@ import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.Tag;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.state.ArchiveLookup;
 import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.http.JournalPage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +41,14 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     private static final int CHANGE_PAGE_SIZE = 100;
 
     private final KeyValueStore store;
+    private final JournalIndex journalIndex;
     private volatile StoredEntry lastEntry;
 
     public Archive(KeyValueStore store) {
         this.store = store;
         StoreFormat.checkVersion(store, DIRECTORY_NAME);
         lastEntry = readLastEntry(store);
+        journalIndex = new JournalIndex(store);
     }
 
     private static StoredEntry readLastEntry(KeyValueStore store) {
@@ -73,6 +77,7 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
 
     private synchronized void writeEntries(List<ArchiveEntry> entries, List<byte[]> payloads) {
         List<Row> rows = new ArrayList<>();
+        List<ArchiveEntry> appended = new ArrayList<>();
         StoredEntry previous = lastEntry;
         for (int index = 0; index < entries.size(); index++) {
             ArchiveEntry entry = entries.get(index);
@@ -80,14 +85,16 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
                 previous = previous.createSuccessor(entry.networkVersion(), payloads.get(index));
                 rows.add(previous.toRow());
                 addIndexRows(entry, rows);
+                appended.add(entry);
             }
         }
-        store.write(rows);
+        journalIndex.writeRows(rows, appended, getLastVersion());
         lastEntry = previous;
     }
 
     /** Removes the entries at and after {@code networkVersion}, which a forced recovery has replaced. */
     public synchronized void removeEntriesFrom(long networkVersion) {
+        journalIndex.rewindProgress(networkVersion);
         new ArchiveTruncation(store).removeEntriesFrom(networkVersion);
         lastEntry = readLastEntry(store);
     }
@@ -173,12 +180,18 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
         return new DecisionPage(page.decisions(), page.nextCursor(), permits);
     }
 
-    /** Returns whether a decision or movement names a station, device or user with this {@code id}. */
+    /** {@code model} supplies names, and the stations of releases, orders and administration. */
+    public JournalPage searchJournal(JournalQuery query, @Nullable GridModel model) {
+        return new JournalSearch(store, query, model).searchPage(journalIndex.getIndexedVersion(), getLastVersion());
+    }
+
+    /** Returns whether a decision, movement or tag names a station, equipment or user with this {@code id}. */
     public boolean hasSwitchingRecords(String id) {
         return Stream.of(
                         Keys.DECISION_BY_STATION.createKey(id),
                         Keys.DECISION_BY_DEVICE.createKey(id),
                         Keys.DECISION_BY_USER.createKey(id),
+                        JournalIndex.createTagPrefix(id),
                         Keys.MOVEMENT.createKey(id, SwitchEventIndex.ANY),
                         Keys.MOVEMENT.createKey(SwitchEventIndex.ANY, id))
                 .anyMatch(prefix ->

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The indexes of decisions. Each key ends with a wall time and the network version. The time is 0 except in the index by
@@ -70,15 +71,22 @@ final class DecisionIndex {
         if (query.fromTimeMs() != null || query.toTimeMs() != null) {
             return Keys.DECISION_BY_TIME.createKey();
         }
-        if (query.device() != null) {
-            return Keys.DECISION_BY_DEVICE.createKey(query.device());
+        return selectPrefix(query.station(), query.device(), query.user());
+    }
+
+    /** Returns the most selective prefix that is followed by a version alone. */
+    static byte[] createLogOrderPrefix(@Nullable String station, @Nullable String device, @Nullable String user) {
+        return appendTime(selectPrefix(station, device, user), 0);
+    }
+
+    private static byte[] selectPrefix(@Nullable String station, @Nullable String device, @Nullable String user) {
+        if (device != null) {
+            return Keys.DECISION_BY_DEVICE.createKey(device);
         }
-        if (query.station() != null) {
-            return Keys.DECISION_BY_STATION.createKey(query.station());
+        if (station != null) {
+            return Keys.DECISION_BY_STATION.createKey(station);
         }
-        return query.user() != null
-                ? Keys.DECISION_BY_USER.createKey(query.user())
-                : Keys.DECISION_BY_VERSION.createKey();
+        return user != null ? Keys.DECISION_BY_USER.createKey(user) : Keys.DECISION_BY_VERSION.createKey();
     }
 
     private static byte[] appendTime(byte[] prefix, long timeMs) {

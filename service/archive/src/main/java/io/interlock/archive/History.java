@@ -3,12 +3,18 @@ package io.interlock.archive;
 import io.interlock.archive.store.KeyValueStore;
 import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.KeyValueStore.Row;
+import io.interlock.core.state.log.LogEntry;
+import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.http.ReplayRange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed log entries, telemetry included, with periodic checkpoints of the state. It lets the audit replay past
@@ -19,7 +25,13 @@ public final class History implements AutoCloseable {
     /** The subdirectory of a replica's data directory. */
     public static final String DIRECTORY_NAME = "history";
 
+    /** The highest version that has a key. */
+    public static final long MAX_VERSION = Long.MAX_VALUE / 2 - 1;
+
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofMinutes(15);
+
+    /** A replay decodes and applies about 45 MB of entries a second. Checkpoints are offered every 12 MiB or more. */
+    private static final long CHECKPOINT_INTERVAL_BYTES = 16 << 20;
 
     /** Deletion needs a checkpoint to start from, so one is kept after each such part of the size limit. */
     private static final int MIN_CHECKPOINTS_PER_LIMIT = 16;
@@ -35,6 +47,8 @@ public final class History implements AutoCloseable {
     private final Duration retention;
     private final long maxBytes;
     private final NavigableMap<Long, Long> checkpointTimesByVersion = new TreeMap<>();
+    private final AtomicLong bytesSinceCheckpoint = new AtomicLong();
+    private int truncationCount;
 
     public History(KeyValueStore store, Duration retention, long maxBytes) {
         this.store = store;
@@ -54,12 +68,15 @@ public final class History implements AutoCloseable {
     /** Stores entries that were applied. Storing one again has no effect. */
     public void append(List<Item> entries) {
         store.write(entries.stream().map(History::createRow).toList());
+        bytesSinceCheckpoint.addAndGet(
+                entries.stream().mapToLong(entry -> entry.bytes().length).sum());
     }
 
     /** Keeps {@code state} if a checkpoint is due, and deletes what exceeds the retention or the size limit. */
     public synchronized void offerCheckpoint(long networkVersion, long logTimeMs, byte[] state) {
         var lastCheckpoint = checkpointTimesByVersion.lastEntry();
         if (lastCheckpoint == null
+                || bytesSinceCheckpoint.get() >= CHECKPOINT_INTERVAL_BYTES
                 || logTimeMs - lastCheckpoint.getValue() >= CHECKPOINT_INTERVAL.toMillis()
                 || estimateBytesFrom(lastCheckpoint.getKey() + 1) >= maxBytes / MIN_CHECKPOINTS_PER_LIMIT) {
             addCheckpoint(networkVersion, logTimeMs, state);
@@ -72,6 +89,7 @@ public final class History implements AutoCloseable {
                 createRow(new Item(networkVersion, true, state)),
                 new Row(Keys.CHECKPOINT_TIME.createKey(networkVersion), Keys.encodeNumber(logTimeMs))));
         checkpointTimesByVersion.put(networkVersion, logTimeMs);
+        bytesSinceCheckpoint.set(0);
         checkpointTimesByVersion.reversed().entrySet().stream()
                 .filter(checkpoint -> logTimeMs - checkpoint.getValue() >= retention.toMillis())
                 .findFirst()
@@ -94,6 +112,7 @@ public final class History implements AutoCloseable {
                 Keys.CHECKPOINT_TIME.createKey(networkVersion), Keys.CHECKPOINT_TIME.createKey(Long.MAX_VALUE));
         store.deleteRange(createKey(networkVersion, false), Keys.HISTORY.createKey(Long.MAX_VALUE));
         checkpointTimesByVersion.tailMap(networkVersion).clear();
+        truncationCount++;
     }
 
     private void deleteBeforeCheckpoint(long networkVersion) {
@@ -103,16 +122,64 @@ public final class History implements AutoCloseable {
     }
 
     /** Visits items in order while {@code visitor} returns true, from the last checkpoint up to {@code networkVersion}. */
-    public synchronized void scanItems(long networkVersion, Predicate<Item> visitor) {
-        Long checkpointVersion = checkpointTimesByVersion.floorKey(networkVersion);
-        store.scan(
-                createKey(checkpointVersion == null ? 0 : checkpointVersion, true),
-                Keys.HISTORY.createKey(Long.MAX_VALUE),
-                Order.ASCENDING,
-                row -> {
-                    long position = Keys.readNumber(row.key(), 0);
-                    return visitor.test(new Item(position / 2, position % 2 == 1, row.value()));
+    public void scanItems(long networkVersion, Predicate<Item> visitor) {
+        scanFrom(createKey(findCheckpointVersion(networkVersion), true), visitor);
+    }
+
+    /** As {@link #scanItems}, from the entry after {@code networkVersion}. */
+    public void scanItemsAfter(long networkVersion, Predicate<Item> visitor) {
+        scanFrom(createKey(networkVersion + 1, false), visitor);
+    }
+
+    /** Takes no lock, so that a replay never delays a snapshot. */
+    private void scanFrom(byte[] lowKey, Predicate<Item> visitor) {
+        store.scan(lowKey, Keys.HISTORY.createKey(Long.MAX_VALUE), Order.ASCENDING, row -> visitor.test(toItem(row)));
+    }
+
+    /** Returns the version of the last checkpoint up to {@code networkVersion}, or 0. */
+    public synchronized long findCheckpointVersion(long networkVersion) {
+        return Objects.requireNonNullElse(checkpointTimesByVersion.floorKey(networkVersion), 0L);
+    }
+
+    /** Returns a number that changes whenever versions are replaced. */
+    public synchronized int getTruncationCount() {
+        return truncationCount;
+    }
+
+    /** Returns the first entry at or after {@code networkVersion}, or null. */
+    public ReplayRange.@Nullable Moment findMomentFrom(long networkVersion) {
+        return findMoment(createKey(networkVersion, false), Keys.HISTORY.createKey(Long.MAX_VALUE), Order.ASCENDING);
+    }
+
+    /** Returns the last entry at or before {@code networkVersion}, or null. */
+    public ReplayRange.@Nullable Moment findMomentUntil(long networkVersion) {
+        return findMoment(createKey(0, false), createKey(networkVersion, true), Order.DESCENDING);
+    }
+
+    /** Returns the last entry in {@code range} at or before {@code wallTimeMs}. If the wall clock stepped back over that time, it is one of several. */
+    public ReplayRange.@Nullable Moment findMomentAtTime(long wallTimeMs, ReplayRange range) {
+        long laterVersion =
+                Bisection.findFirst(range.first().networkVersion(), range.last().networkVersion() + 1, version -> {
+                    ReplayRange.Moment moment = findMomentFrom(version);
+                    return moment == null || moment.wallTimeMs() > wallTimeMs;
                 });
+        return findMomentUntil(laterVersion - 1);
+    }
+
+    private ReplayRange.@Nullable Moment findMoment(byte[] lowKey, byte[] highKey, Order order) {
+        List<Item> entries = new ArrayList<>();
+        store.scan(lowKey, highKey, order, row -> toItem(row).isCheckpoint() || !entries.add(toItem(row)));
+        return entries.isEmpty()
+                ? null
+                : new ReplayRange.Moment(
+                        entries.getFirst().networkVersion(),
+                        BinaryCodec.decode(entries.getFirst().bytes(), LogEntry.class)
+                                .wallTimeMs());
+    }
+
+    private static Item toItem(Row row) {
+        long position = Keys.readNumber(row.key(), 0);
+        return new Item(position / 2, position % 2 == 1, row.value());
     }
 
     private static Row createRow(Item item) {

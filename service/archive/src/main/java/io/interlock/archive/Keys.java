@@ -16,6 +16,9 @@ enum Keys {
     DECISION_BY_DEVICE('d'),
     MOVEMENT('m'),
     OBSERVATION('b'),
+    JOURNAL('j'),
+    JOURNAL_PROGRESS('p'),
+    CLOCK_STEP('c'),
     HISTORY('h'),
     CHECKPOINT_TIME('i');
 

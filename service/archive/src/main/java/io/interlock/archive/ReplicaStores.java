@@ -38,7 +38,7 @@ public final class ReplicaStores {
     }
 
     static OpenedArchive openArchive(Path dataDirectory, long foregroundEntryBytes) {
-        return openOrReplace(dataDirectory.resolve(Archive.DIRECTORY_NAME), store -> {
+        return openOrReplace(dataDirectory.resolve(Archive.DIRECTORY_NAME), RocksDbStore.Access.LOOKUPS, store -> {
             Archive archive = new Archive(store);
             ArchiveScrubber scrubber = new ArchiveScrubber(store);
             scrubber.verifyEntries(foregroundEntryBytes);
@@ -50,24 +50,26 @@ public final class ReplicaStores {
     /** Does not read the whole history, which is large and which no answer depends on. */
     public static History openHistory(Path dataDirectory, Duration retention, long maxBytes) {
         return openOrReplace(
-                dataDirectory.resolve(History.DIRECTORY_NAME), store -> new History(store, retention, maxBytes));
+                dataDirectory.resolve(History.DIRECTORY_NAME),
+                RocksDbStore.Access.SCANS,
+                store -> new History(store, retention, maxBytes));
     }
 
-    private static <T> T openOrReplace(Path directory, Function<RocksDbStore, T> loader) {
+    private static <T> T openOrReplace(Path directory, RocksDbStore.Access access, Function<RocksDbStore, T> loader) {
         try {
-            return loadStore(directory, loader);
+            return loadStore(directory, access, loader);
         } catch (CorruptStoreException e) {
             LOGGER.error(
                     "Moved {} to {} and will rebuild it: {}",
                     directory,
                     quarantineDirectory(directory),
                     e.getMessage());
-            return loadStore(directory, loader);
+            return loadStore(directory, access, loader);
         }
     }
 
-    private static <T> T loadStore(Path directory, Function<RocksDbStore, T> loader) {
-        RocksDbStore store = RocksDbStore.open(directory);
+    private static <T> T loadStore(Path directory, RocksDbStore.Access access, Function<RocksDbStore, T> loader) {
+        RocksDbStore store = RocksDbStore.open(directory, access);
         try {
             return loader.apply(store);
         } catch (RuntimeException e) {

@@ -50,9 +50,7 @@ record SwitchEventIndex<T extends Resource>(
             Predicate<T> filter,
             LongFunction<ArchiveEntry> entryLoader,
             List<T> page) {
-        byte[] prefix = query.device() != null
-                ? keys.createKey(ANY, query.device())
-                : keys.createKey(requireNonNullElse(query.station(), ANY), ANY);
+        byte[] prefix = createPrefix(query.station(), query.device());
         String[] cursor =
                 requireNonNullElse(query.cursor(), (Long.MAX_VALUE - 1) + "-0").split("-", -1);
         long cursorVersion = Long.parseLong(cursor[0]);
@@ -80,6 +78,10 @@ record SwitchEventIndex<T extends Resource>(
             }
         }
         return null;
+    }
+
+    byte[] createPrefix(@Nullable String station, @Nullable String device) {
+        return device != null ? keys.createKey(ANY, device) : keys.createKey(requireNonNullElse(station, ANY), ANY);
     }
 
     boolean matchesScope(T value, SwitchEventQuery query) {

@@ -10,6 +10,7 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
+import io.interlock.core.state.StateSnapshot;
 import io.interlock.core.state.TestInterlock;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -18,12 +19,15 @@ import io.interlock.protocol.codec.ModelCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Twelve permits, ten minutes apart: alice opens A.Q0 and bob opens B.Q0 in turn, and each permit expires. */
 final class RecordedRun {
     final List<Decision> decisions = new ArrayList<>();
     final List<ArchiveEntry> entries = new ArrayList<>();
     final History history;
+    final Map<Long, StateSnapshot> snapshotsByVersion = new TreeMap<>();
 
     RecordedRun(Duration retention) {
         history = new History(new MemoryStore(), retention, Long.MAX_VALUE);
@@ -61,6 +65,9 @@ final class RecordedRun {
     private void recordEntry(InterlockState state, LogEntry entry) {
         ArchiveEntry archived = ArchiveEntry.create(entry, state.applyEntry(entry, entry.term()));
         history.append(List.of(History.Item.ofEntry(state.getVersion(), BinaryCodec.encode(entry))));
+        if (state.getVersion() % 97 == 0 || archived != null) {
+            snapshotsByVersion.put(state.getVersion(), state.createSnapshot());
+        }
         if (archived != null) {
             entries.add(archived);
             history.offerCheckpoint(

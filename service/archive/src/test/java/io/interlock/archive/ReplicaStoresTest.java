@@ -183,11 +183,12 @@ class ReplicaStoresTest {
         long maxBytes = 64 << 20;
         int entryCount = 8_000;
         byte[] entry = new byte[64 << 10];
-        new Random(1).nextBytes(entry);
+        Random random = new Random(1);
         List<Long> keptVersions = new ArrayList<>();
 
         try (History history = ReplicaStores.openHistory(dataDirectory, RETENTION, maxBytes)) {
             for (int version = 1; version <= entryCount; version++) {
+                random.nextBytes(entry);
                 history.append(List.of(History.Item.ofEntry(version, entry)));
                 if (version % 16 == 1) {
                     history.offerCheckpoint(version, version, new byte[1]);

@@ -8,6 +8,8 @@ public enum QueryClass {
     INTERACTIVE(3, 2, 256, 2_000),
     /** Lookups and search pages of the archive. */
     ARCHIVE(3, 2, 512, 2_000),
+    /** Past states, which take up to a second to rebuild. */
+    REPLAY(1, 1, 8, 20_000),
     /** Schedules and the plans of one piece of equipment, which take up to seconds. */
     STUDY(2, 1, 32, 30_000),
     /** Plans of the whole grid, which take up to tens of seconds. */

@@ -1,6 +1,7 @@
 package io.interlock.replica;
 
 import io.interlock.archive.Archive;
+import io.interlock.archive.audit.StateReplayer;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.RejectedException;
@@ -55,6 +56,9 @@ public interface ReplicaService {
 
     /** Runs {@code query} on a worker thread, once the archive has every entry committed before the call. */
     <T> CompletableFuture<T> queryArchive(String user, Function<Archive, T> query);
+
+    /** Runs {@code query} on a worker thread, once the history has every entry committed before the call. */
+    <T> CompletableFuture<T> queryHistory(String user, Function<StateReplayer, T> query);
 
     /** Returns a logged decision. Linearizable. */
     CompletableFuture<Optional<Decision>> findDecision(String user, String decisionId);

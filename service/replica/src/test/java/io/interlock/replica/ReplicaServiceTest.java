@@ -2,11 +2,15 @@ package io.interlock.replica;
 
 import static io.interlock.replica.ReplicaService.SYSTEM_USER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.interlock.archive.Archive;
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.PermitState;
@@ -88,6 +92,27 @@ class ReplicaServiceTest {
         world.runFor(MILLISECONDS.toNanos(1_000));
         assertThat(follower.isReady()).isFalse();
         assertThat(follower.getService().getStatus().detail()).startsWith("no quorum");
+    }
+
+    @Test
+    void raisesAnAlarmWhileAReplicaIsLost() {
+        world.runFor(SECONDS.toNanos(7));
+        assertThat(listAlarms()).isEmpty();
+        follower.cutPower();
+        world.runFor(SECONDS.toNanos(7));
+        assertThat(listAlarms())
+                .extracting(Alarm::code, Alarm::state, Alarm::elements)
+                .containsExactly(tuple(AlarmCode.REPLICA_LOST, Alarm.State.ACTIVE, List.of(follower.getId())));
+
+        follower.start();
+        world.runFor(SECONDS.toNanos(3));
+
+        assertThat(listAlarms()).map(Alarm::state).containsExactly(Alarm.State.WITHDRAWN);
+    }
+
+    private List<Alarm> listAlarms() {
+        return group.awaitResult(
+                leader.getService().queryStateCopy("alice", QueryClass.INTERACTIVE, InterlockState::getListedAlarms));
     }
 
     @Test

@@ -58,6 +58,10 @@ public final class Session {
         return new FieldSupervision(caller);
     }
 
+    public Records getRecords() {
+        return new Records(caller);
+    }
+
     public SwitchingOrders getOrders() {
         return new SwitchingOrders(caller);
     }

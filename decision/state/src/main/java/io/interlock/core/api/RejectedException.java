@@ -36,6 +36,10 @@ public final class RejectedException extends InvalidInputException {
         return new RejectedException(Rejection.Kind.NOT_FOUND, "There is no " + elementType + " '" + id + "'");
     }
 
+    public static RejectedException createMissing(String message) {
+        return new RejectedException(Rejection.Kind.NOT_FOUND, message);
+    }
+
     public static RejectedException createConflict(String message) {
         return new RejectedException(Rejection.Kind.CONFLICT, message);
     }

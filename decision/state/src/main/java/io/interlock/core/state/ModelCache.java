@@ -5,6 +5,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.table.CompiledModel;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -29,6 +30,15 @@ public final class ModelCache {
     /** Compiles {@code model} unless it is cached. Throws InvalidInputException if it is invalid. */
     public GridModel prepareModel(EncodedModel model) {
         return getCompiledModel(model).getGrid();
+    }
+
+    /** Shares the compiled models of {@code other}, whose order of eviction stays unchanged. */
+    public void addModelsOf(ModelCache other) {
+        other.listModels().forEach(this::storeModel);
+    }
+
+    private synchronized List<CompiledModel> listModels() {
+        return List.copyOf(modelsByHash.values());
     }
 
     CompiledModel getCompiledModel(EncodedModel model) {

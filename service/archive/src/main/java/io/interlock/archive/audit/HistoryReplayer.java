@@ -1,5 +1,7 @@
 package io.interlock.archive.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.archive.History;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
@@ -8,6 +10,8 @@ import io.interlock.core.state.StateSnapshot;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the state at each version of a {@link History}. After a gap it continues from the next checkpoint. */
 public final class HistoryReplayer {
@@ -19,17 +23,42 @@ public final class HistoryReplayer {
         default void visitEffects(LogEntry entry, Effects effects) {}
     }
 
-    private final ModelCache models = new ModelCache(ModelCodec::decodeModel);
+    private final ModelCache models;
     private final Visitor visitor;
-    private InterlockState state = new InterlockState(models);
+    private InterlockState state;
 
-    private HistoryReplayer(Visitor visitor) {
+    private HistoryReplayer(ModelCache models, InterlockState state, Visitor visitor) {
+        this.models = models;
+        this.state = state;
         this.visitor = visitor;
     }
 
     /** Replays from the last checkpoint at or before {@code networkVersion}, or else from the start. */
     public static void replayHistory(History history, long networkVersion, Visitor visitor) {
-        history.scanItems(networkVersion, new HistoryReplayer(visitor)::replayItem);
+        ModelCache models = new ModelCache(ModelCodec::decodeModel);
+        history.scanItems(networkVersion, new HistoryReplayer(models, new InterlockState(models), visitor)::replayItem);
+    }
+
+    /**
+     * Returns the state at {@code networkVersion}, or an earlier one if the history lacks that version. It advances
+     * {@code earlier} itself, unless that is null or a checkpoint is closer.
+     */
+    static InterlockState replayToVersion(
+            History history, long networkVersion, ModelCache models, @Nullable InterlockState earlier) {
+        boolean isResumed = earlier != null
+                && earlier.getVersion() <= networkVersion
+                && earlier.getVersion() >= history.findCheckpointVersion(networkVersion);
+        HistoryReplayer replayer = new HistoryReplayer(
+                models, isResumed ? requireNonNull(earlier) : new InterlockState(models), (predecessor, entry) -> true);
+        Predicate<History.Item> step = item -> item.networkVersion() <= networkVersion
+                && replayer.replayItem(item)
+                && replayer.state.getVersion() == item.networkVersion();
+        if (isResumed) {
+            history.scanItemsAfter(replayer.state.getVersion(), step);
+        } else {
+            history.scanItems(networkVersion, step);
+        }
+        return replayer.state;
     }
 
     private boolean replayItem(History.Item item) {

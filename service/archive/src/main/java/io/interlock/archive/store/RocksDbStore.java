@@ -13,7 +13,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -56,14 +58,8 @@ public final class RocksDbStore implements KeyValueStore {
 
     /** Native objects that all stores share, which can be created only after the library is loaded. */
     private static final class Shared {
-        private static final BlockBasedTableConfig TABLE_CONFIGURATION = new BlockBasedTableConfig()
-                .setBlockCache(new LRUCache(CACHE_BYTES, 3))
-                .setBlockSize(16 << 10)
-                .setFilterPolicy(new BloomFilter(10))
-                .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true)
-                .setCacheIndexAndFilterBlocks(true);
-
+        private static final Cache CACHE = new LRUCache(CACHE_BYTES, 3);
+        private static final Filter FILTER = new BloomFilter(10);
         private static final SstPartitionerFactory KEY_SPACE_PARTITIONER = new SstPartitionerFixedPrefixFactory(1);
     }
 
@@ -71,7 +67,6 @@ public final class RocksDbStore implements KeyValueStore {
     private final boolean isReadOnly;
     private final Options options = new Options()
             .setCreateIfMissing(true)
-            .setTableFormatConfig(Shared.TABLE_CONFIGURATION)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setMaxWriteBufferNumber(WRITE_BUFFER_COUNT)
             .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
@@ -81,7 +76,6 @@ public final class RocksDbStore implements KeyValueStore {
             // Each new request looks up its absent requestId.
             .setMemtablePrefixBloomSizeRatio(0.03)
             .setMemtableWholeKeyFiltering(true)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setBytesPerSync(WRITEBACK_BYTES)
             .setWalBytesPerSync(WRITEBACK_BYTES)
             .setMaxOpenFiles(512)
@@ -92,7 +86,30 @@ public final class RocksDbStore implements KeyValueStore {
 
     private final RocksDB database;
 
-    private RocksDbStore(Path directory, boolean isReadOnly) {
+    /** How the rows of a store are read, which selects the layout of its new files. */
+    public enum Access {
+        LOOKUPS(16 << 10, CompressionType.LZ4_COMPRESSION),
+        /** A block spans many rounds of probes, whose repetitions then compress. See journal/replay.md. */
+        SCANS(512 << 10, CompressionType.ZSTD_COMPRESSION);
+
+        private final int blockBytes;
+        private final CompressionType compression;
+
+        Access(int blockBytes, CompressionType compression) {
+            this.blockBytes = blockBytes;
+            this.compression = compression;
+        }
+    }
+
+    private RocksDbStore(Path directory, boolean isReadOnly, Access access) {
+        options.setCompressionType(access.compression)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(Shared.CACHE)
+                        .setBlockSize(access.blockBytes)
+                        .setFilterPolicy(Shared.FILTER)
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setPartitionFilters(true)
+                        .setCacheIndexAndFilterBlocks(true));
         this.directory = directory;
         this.isReadOnly = isReadOnly;
         try {
@@ -105,17 +122,21 @@ public final class RocksDbStore implements KeyValueStore {
     }
 
     public static RocksDbStore open(Path directory) {
+        return open(directory, Access.LOOKUPS);
+    }
+
+    public static RocksDbStore open(Path directory, Access access) {
         if (Files.exists(directory.resolve(CORRUPTION_MARKER))) {
             throw new CorruptStoreException("an earlier run found corrupt data; see the file " + CORRUPTION_MARKER);
         }
         RocksDbLibrary.loadLibrary(directory);
-        return new RocksDbStore(directory, false);
+        return new RocksDbStore(directory, false, access);
     }
 
     /** Opens the content as of this call. Another process may keep writing to {@code directory}. */
     public static RocksDbStore openReadOnly(Path directory) {
         RocksDbLibrary.loadLibrary(directory);
-        return new RocksDbStore(directory, true);
+        return new RocksDbStore(directory, true, Access.LOOKUPS);
     }
 
     @Override

@@ -11,13 +11,24 @@ import org.jspecify.annotations.Nullable;
 public final class CsvRows {
     private static final CSVFormat FORMAT =
             CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
+    private static final CSVFormat SEMICOLON_FORMAT =
+            FORMAT.builder().setDelimiter(';').get();
     private static final Pattern FORMULA_START = Pattern.compile("'*\\s*[=+@-]");
 
     private CsvRows() {}
 
     /** Returns one row with its line break. A null cell is empty. */
     public static String formatRow(@Nullable Object... cells) {
-        return FORMAT.format(Arrays.stream(cells)
+        return formatCells(FORMAT, cells);
+    }
+
+    /** As {@link #formatRow}, for a spreadsheet in a locale with a decimal comma. */
+    public static String formatSemicolonRow(@Nullable Object... cells) {
+        return formatCells(SEMICOLON_FORMAT, cells);
+    }
+
+    private static String formatCells(CSVFormat format, @Nullable Object[] cells) {
+        return format.format(Arrays.stream(cells)
                         .map(cell -> escapeCell(Objects.toString(cell, "")))
                         .toArray()) + "\r\n";
     }

@@ -3,6 +3,7 @@ package io.interlock.replica.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.archive.Archive;
+import io.interlock.archive.audit.StateReplayer;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.RejectedException;
@@ -99,6 +100,11 @@ final class LocalReplicaService implements ReplicaService {
     @Override
     public <T> CompletableFuture<T> queryArchive(String user, Function<Archive, T> query) {
         return queries.queryArchive(user, query);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> queryHistory(String user, Function<StateReplayer, T> query) {
+        return queries.queryHistory(user, query);
     }
 
     @Override

@@ -3,10 +3,10 @@ package io.interlock.replica.reads;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.archive.Archive;
+import io.interlock.archive.audit.StateReplayer;
 import io.interlock.core.state.InterlockState;
 import io.interlock.replica.Backup;
 import io.interlock.replica.QueryClass;
-import io.interlock.replica.ReplicaEnvironment;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.replica.ServiceException;
@@ -27,6 +27,7 @@ public final class QueryRunner {
     private final ReplicaContext context;
     private final StatusTracker statusTracker;
     private final StateCopyPool copies;
+    private final StateReplayer replayer;
     private final AdmissionLimiter stateQueryLimiter = new AdmissionLimiter(MAX_PENDING_STATE_QUERIES_PER_USER);
     private final AdmissionLimiter backupLimiter = new AdmissionLimiter(1);
     private final Map<QueryClass, WorkerGroup> workerGroups = new ConcurrentHashMap<>();
@@ -42,6 +43,8 @@ public final class QueryRunner {
         this.context = context;
         this.statusTracker = statusTracker;
         copies = new StateCopyPool(context.getLoop(), context.environment().queryExecutor(), context.committed());
+        replayer = new StateReplayer(
+                context.environment().history(), context.environment().models());
     }
 
     public <T> CompletableFuture<T> queryState(
@@ -60,13 +63,20 @@ public final class QueryRunner {
     }
 
     public <T> CompletableFuture<T> queryArchive(String user, Function<Archive, T> query) {
-        ReplicaEnvironment environment = context.environment();
-        DataSource<Archive> source =
-                (minimumVersion, task) -> environment.queryExecutor().execute(() -> {
+        return queryStore(user, QueryClass.ARCHIVE, context.environment().archive(), query);
+    }
+
+    public <T> CompletableFuture<T> queryHistory(String user, Function<StateReplayer, T> query) {
+        return queryStore(user, QueryClass.REPLAY, replayer, query);
+    }
+
+    private <S, T> CompletableFuture<T> queryStore(String user, QueryClass queryClass, S store, Function<S, T> query) {
+        DataSource<S> source =
+                (minimumVersion, task) -> context.environment().queryExecutor().execute(() -> {
                     context.committed().getArchiveWriter().writeBacklog();
-                    task.accept(environment.archive());
+                    task.accept(store);
                 });
-        return scheduleQuery(user, QueryClass.ARCHIVE, source, query);
+        return scheduleQuery(user, queryClass, source, query);
     }
 
     public CompletableFuture<Backup> createBackup() {

@@ -45,8 +45,8 @@ public record ReplicaConfiguration(
         @Nullable Integer snapshotIntervalEntries,
         @Nullable Integer historyRetentionHours,
         @Nullable Integer historyMaxMegabytes) {
-    private static final int DEFAULT_HISTORY_RETENTION_HOURS = 72;
-    private static final long DEFAULT_HISTORY_MAX_BYTES = 50_000_000_000L;
+    private static final int DEFAULT_HISTORY_RETENTION_HOURS = 720;
+    private static final long DEFAULT_HISTORY_MAX_BYTES = 125_000_000_000L;
 
     public ReplicaConfiguration {
         peers = Collections.unmodifiableMap(new TreeMap<>(peers));

@@ -76,6 +76,8 @@ class ApiContractTest {
         assertThat(refused.at("/reasons/0/code").asText()).isEqualTo("POSITION_UNKNOWN");
         assertThat(refused.get("permit").isNull()).isTrue();
         callOperation("post", "/v1/what-if", "", "operator", "{'device':'Q0','action':'OPEN'}");
+        callOperation("post", "/v1/replay/what-if", "", "operator", "{'device':'Q0','action':'OPEN'}");
+        callOperation("get", "/v1/replay/stations/{station}/diagram", ENCODED_STATION, "operator", "");
         callOperation("post", "/v1/tags", "", "operator", "{'kind':'DO_NOT_OPERATE','device':'Q9','note':'n'}");
         callOperation("post", "/v1/schedules", "", "operator", "{'steps':[{'device':'Q9','action':'OPEN'}]}");
         callOperation("post", "/v1/reversals", "", "operator", "{'steps':[{'device':'Q9','action':'OPEN'}]}");

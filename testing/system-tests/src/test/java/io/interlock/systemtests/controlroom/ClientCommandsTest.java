@@ -404,6 +404,35 @@ class ClientCommandsTest {
         retryCommand("cluster transfer-leadership --user admin1", "HTTP 503");
     }
 
+    @Test
+    void replaysADecisionAndFindsItInTheJournal() throws IOException {
+        String tag = queryJson(0, "/id", "tags add do_not_operate --device S20.33.F1.Q0 --note painting");
+        JsonNode refusal = parseJson(runCommand(1, "submit open S20.33.F1.Q0 --user operator2 --json"));
+        runCommand(0, "tags remove " + tag);
+        String version = refusal.path("networkVersion").asText();
+
+        assertThat(runCommand(0, "replay")).contains("This replica can replay");
+        assertThat(runCommand(0, "replay show --station s20 --at " + version))
+                .contains("NOT LIVE", "version " + version, "painting");
+        assertThat(runCommand(1, "replay check open S20.33.F1.Q0 --at " + version))
+                .contains(
+                        "Would have been REFUSED",
+                        refusal.at("/reasons/0/message").asText());
+        assertThat(runCommand(0, "replay show --at 2999-01-01T00:00:00Z"))
+                .contains("S12")
+                .doesNotContain("painting");
+        assertThat(runCommand(2, "replay show --at 2001-01-01T00:00:00Z")).contains("history starts at");
+        assertThat(runCommand(2, "replay show --at yesterday")).contains("\"at\" is \"yesterday\"");
+        assertThat(runCommand(0, "journal --device S20.33.F1.Q0 --kind tag,decision"))
+                .containsSubsequence("ADDED", "operator1", "REFUSED", "operator2", "REMOVED");
+        runCommand(0, "journal export --by operator2 --station S20 --delimiter semicolon --output @journal.csv");
+        assertThat(Files.readString(directory.resolve("journal.csv")))
+                .contains("\"DECISION\";\"REFUSED\"")
+                .doesNotContain("ADDED");
+        assertThat(runCommand(2, "journal export --time-zone Mars --output @journal.csv"))
+                .contains("timeZone");
+    }
+
     private static void applyChange(String proposal) {
         String change = queryJson(0, "/id", proposal + " --justification j --user admin1");
         assertThat(runCommand(0, "changes approve " + change + " --user admin2"))

@@ -71,5 +71,8 @@ class ConsoleTest {
     class Orders extends OrderCases {}
 
     @Nested
+    class Replay extends ReplayCases {}
+
+    @Nested
     class Restoration extends RestorationCases {}
 }

@@ -5,6 +5,8 @@ import io.interlock.archive.Archive;
 import io.interlock.archive.DecisionExport;
 import io.interlock.archive.DecisionQuery;
 import io.interlock.archive.History;
+import io.interlock.archive.JournalCsv;
+import io.interlock.archive.JournalQuery;
 import io.interlock.archive.audit.ArchiveAuditor;
 import io.interlock.archive.audit.AuditReport;
 import io.interlock.archive.audit.DecisionExplanation;
@@ -16,10 +18,12 @@ import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,7 +31,9 @@ import picocli.CommandLine.Parameters;
 
 /** {@code interlock audit}. It only reads, so the replica may be running. */
 @AutoService(Subcommand.class)
-@Command(name = "audit", description = "Verify, explain and export decisions from a replica's data directory.")
+@Command(
+        name = "audit",
+        description = "Verify, explain and export decisions and the journal from a replica's data directory.")
 public final class AuditCommand implements Subcommand {
     /** Opens the stores of one replica. */
     static final class DataDirectoryOption {
@@ -57,7 +63,7 @@ public final class AuditCommand implements Subcommand {
 
     @Override
     public Integer call() {
-        throw new InvalidInputException("audit needs a subcommand: verify, show or export");
+        throw new InvalidInputException("audit needs a subcommand: verify, show, export or journal");
     }
 
     @Command(
@@ -92,10 +98,25 @@ public final class AuditCommand implements Subcommand {
             @Mixin DataDirectoryOption data,
             @Option(names = "--format", defaultValue = "JSONL", description = "JSONL (default) or CSV.")
                     DecisionExport format) {
+        return writeExport(data, (archive, output) -> format.writeDecisions(archive, DecisionQuery.ALL, output));
+    }
+
+    @Command(name = "journal", description = "Write the whole journal to standard output as CSV, oldest first.")
+    int exportJournal(@Mixin DataDirectoryOption data) {
+        return writeExport(
+                data,
+                (archive, output) ->
+                        new JournalCsv(ZoneOffset.UTC, false).writeRecords(archive, JournalQuery.ALL, null, output));
+    }
+
+    private interface Export {
+        void writeContent(Archive archive, OutputStream output) throws IOException;
+    }
+
+    private static int writeExport(DataDirectoryOption data, Export export) {
         try (Archive archive = data.openArchive()) {
             // System.out would hide a write error such as a full disk.
-            format.writeDecisions(
-                    archive, DecisionQuery.ALL, new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
+            export.writeContent(archive, new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
             return 0;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write the export: " + e.getMessage(), e);

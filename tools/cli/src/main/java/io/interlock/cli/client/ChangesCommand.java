@@ -7,6 +7,7 @@ import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.ChangePage;
 import io.interlock.core.api.ChangePage.EndedChange;
 import io.interlock.core.api.Tokens;
+import io.interlock.protocol.codec.AdminActionTexts;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -22,11 +22,11 @@ public final class CheckCommand extends ClientCommand {
 
     @Override
     public Integer call() {
-        WhatIfRequest request =
-                new WhatIfRequest(command.device, command.action, command.synchronize, command.overrideId, false);
+
         return runWithSession(session -> {
-            WhatIfResult result = session.previewCommand(request).join();
-            int exitCode = printResult(result, this::formatResult, result.outcome() != Outcome.REFUSED);
+            WhatIfResult result = session.previewCommand(createRequest(command)).join();
+            int exitCode = printResult(
+                    result, value -> formatResult("Would be", command, value), result.outcome() != Outcome.REFUSED);
             if (result.outcome() == Outcome.REFUSED) {
                 printHint(PlanTexts.formatRemedyHint(command.action, command.device));
             }
@@ -34,9 +34,13 @@ public final class CheckCommand extends ClientCommand {
         });
     }
 
-    private Stream<String> formatResult(WhatIfResult result) {
-        String headline = "Would be %s: %s %s (version %d)"
-                .formatted(result.outcome(), command.action, command.device, result.networkVersion());
+    static WhatIfRequest createRequest(DeviceAction command) {
+        return new WhatIfRequest(command.device, command.action, command.synchronize, command.overrideId, false);
+    }
+
+    static Stream<String> formatResult(String prefix, DeviceAction command, WhatIfResult result) {
+        String headline = "%s %s: %s %s (version %d)"
+                .formatted(prefix, result.outcome(), command.action, command.device, result.networkVersion());
         List<String> effects = new ArrayList<>();
         result.colorChanges().stream()
                 .limit(MAX_PRINTED_CHANGES)

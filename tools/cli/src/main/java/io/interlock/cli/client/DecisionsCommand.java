@@ -17,9 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ScopeType;
@@ -49,32 +49,8 @@ public final class DecisionsCommand extends ClientCommand {
         }
     }
 
-    @Option(
-            names = "--from",
-            paramLabel = "TIME",
-            scope = ScopeType.INHERIT,
-            description = "The inclusive start, such as 2027-01-31T08:00:00Z.")
-    private String from = "";
-
-    @Option(names = "--to", paramLabel = "TIME", scope = ScopeType.INHERIT, description = "The exclusive end.")
-    private String to = "";
-
-    @Option(names = "--by", paramLabel = "USER", scope = ScopeType.INHERIT, description = "Only this user's decisions.")
-    private String requester = "";
-
-    @Option(
-            names = "--station",
-            paramLabel = "ID",
-            scope = ScopeType.INHERIT,
-            description = "Only this station's decisions.")
-    private String station = "";
-
-    @Option(
-            names = "--device",
-            paramLabel = "ID",
-            scope = ScopeType.INHERIT,
-            description = "Only this device's decisions.")
-    private String device = "";
+    @Mixin
+    private RecordFilters filters;
 
     @Option(
             names = "--outcome",
@@ -130,9 +106,8 @@ public final class DecisionsCommand extends ClientCommand {
     }
 
     private Map<String, String> getFilters() {
-        Map<String, String> filters = new TreeMap<>(Map.of(
-                "from", from, "to", to, "user", requester, "station", station, "device", device, "outcome", outcome));
-        filters.values().removeIf(String::isEmpty);
-        return filters;
+        return filters.createQuery()
+                .addParameter("outcome", outcome.isEmpty() ? null : outcome)
+                .build();
     }
 }

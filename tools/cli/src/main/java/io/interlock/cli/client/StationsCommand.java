@@ -17,20 +17,21 @@ import picocli.CommandLine.Parameters;
 @AutoService(Subcommand.class)
 @Command(name = "stations", description = "List the stations, show one, or list the ages of their links.")
 public final class StationsCommand extends ClientCommand {
+    static final Table<StationSummary> STATIONS = new Table<StationSummary>()
+            .addColumn("STATION", StationSummary::id)
+            .addColumn("NAME", StationSummary::name)
+            .addColumn("LINK", StationSummary::link)
+            .addColumn("ISLANDS", StationSummary::islands)
+            .addColumn("UNKNOWN POINTS", StationSummary::unknownPointCount)
+            .addColumn("UNSUPPLIED LOADS", StationSummary::unsuppliedLoadCount)
+            .addColumn("UNKNOWN LOADS", StationSummary::unknownLoadCount);
+
     @Override
     public Integer call() {
-        Table<StationSummary> table = new Table<StationSummary>()
-                .addColumn("STATION", StationSummary::id)
-                .addColumn("NAME", StationSummary::name)
-                .addColumn("LINK", StationSummary::link)
-                .addColumn("ISLANDS", StationSummary::islands)
-                .addColumn("UNKNOWN POINTS", StationSummary::unknownPointCount)
-                .addColumn("UNSUPPLIED LOADS", StationSummary::unsuppliedLoadCount)
-                .addColumn("UNKNOWN LOADS", StationSummary::unknownLoadCount);
         return printReply(
                 Session::getOverview,
                 overview -> Stream.concat(
-                        table.formatRows(overview.stations()),
+                        STATIONS.formatRows(overview.stations()),
                         overview.stations().stream()
                                 .flatMap(station -> formatProblems(station.id(), station.linkProblems()))));
     }
@@ -57,7 +58,7 @@ public final class StationsCommand extends ClientCommand {
                                         .toList()));
     }
 
-    private static Stream<String> formatStation(StationColoring station) {
+    static Stream<String> formatStation(StationColoring station) {
         List<String> lines = new ArrayList<>();
         lines.add("Station %s is %s at version %d"
                 .formatted(station.station(), station.link().status(), station.networkVersion()));

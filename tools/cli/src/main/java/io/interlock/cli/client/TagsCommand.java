@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @AutoService(Subcommand.class)
 @Command(name = "tags", description = "List, add or remove safety tags and portable earths.")
 public final class TagsCommand extends ClientCommand {
-    private static final Table<Tag> TAGS = new Table<Tag>()
+    static final Table<Tag> TAGS = new Table<Tag>()
             .addColumn("TAG", Tag::id)
             .addColumn("KIND", Tag::kind)
             .addColumn(

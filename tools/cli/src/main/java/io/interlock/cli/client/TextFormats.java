@@ -7,6 +7,7 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.topology.Certainty;
 import io.interlock.core.topology.SectionColor;
+import io.interlock.protocol.codec.AdminActionTexts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

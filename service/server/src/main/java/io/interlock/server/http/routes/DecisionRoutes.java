@@ -13,10 +13,8 @@ import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
-import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Lookup, search and export of logged decisions. */
 final class DecisionRoutes {
@@ -83,20 +81,13 @@ final class DecisionRoutes {
     private CompletableFuture<DecisionQuery> parseQuery(Exchange exchange, int limit) {
         return NameFilters.resolveParameters(context, exchange)
                 .thenApply(filters -> new DecisionQuery(
-                        parseTimeMs(exchange, "from"),
-                        parseTimeMs(exchange, "to"),
+                        exchange.parseTimeParameter("from"),
+                        exchange.parseTimeParameter("to"),
                         filters.user(),
                         filters.station(),
                         filters.device(),
                         exchange.parseEnumParameter("outcome", Outcome.class),
                         limit,
                         exchange.findParameter("cursor")));
-    }
-
-    private static @Nullable Long parseTimeMs(Exchange exchange, String name) {
-        return exchange.parseParameter(
-                name,
-                "a time such as 2027-01-31T08:00:00Z",
-                text -> OffsetDateTime.parse(text).toInstant().toEpochMilli());
     }
 }

@@ -19,15 +19,12 @@ import io.interlock.server.http.events.EventHub;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.Route;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Views of the grid, schedules and plans. None of them changes state. */
 final class GridRoutes {
@@ -102,12 +99,7 @@ final class GridRoutes {
     private CompletableFuture<Content> resolveElement(Exchange exchange) {
         String name = exchange.getParameter("name");
         Set<SearchHit.Kind> allKinds = EnumSet.allOf(SearchHit.Kind.class);
-        Set<SearchHit.Kind> kinds = exchange.parseParameter(
-                "kinds",
-                "a list of " + allKinds,
-                text -> Arrays.stream(text.split(",", -1))
-                        .map(kind -> SearchHit.Kind.valueOf(kind.strip().toUpperCase(Locale.ROOT)))
-                        .collect(Collectors.toSet()));
+        Set<SearchHit.Kind> kinds = exchange.parseEnumListParameter("kinds", SearchHit.Kind.class);
         return context.readState(
                 exchange,
                 state -> ElementResolver.requireElement(state.getModel(), kinds == null ? allKinds : kinds, name));

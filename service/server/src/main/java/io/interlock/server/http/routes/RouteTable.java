@@ -35,6 +35,8 @@ public final class RouteTable {
         routes.addAll(MovementRoutes.createRoutes(context));
         routes.addAll(CommissioningRoutes.createRoutes(context));
         routes.addAll(new DecisionRoutes(context).createRoutes());
+        routes.addAll(new JournalRoutes(context).createRoutes());
+        routes.addAll(new ReplayRoutes(context).createRoutes());
         routes.addAll(new GridRoutes(context).createRoutes(eventHub));
         routes.addAll(AdministrationRoutes.createChangeRoutes(context));
         routes.addAll(AdministrationRoutes.createUserRoutes(context));

@@ -8,13 +8,16 @@ import io.interlock.core.api.User;
 import io.interlock.protocol.codec.Json;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
-import java.time.format.DateTimeParseException;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,10 +54,18 @@ public record Exchange(
         String value = parameters.get(name);
         try {
             return value == null ? null : parser.apply(value);
-        } catch (IllegalArgumentException | DateTimeParseException | ArithmeticException e) {
+        } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
             throw new InvalidInputException(
                     "Parameter \"%s\" is \"%s\", expected %s".formatted(name, value, expected), e);
         }
+    }
+
+    /** Returns an RFC 3339 time in Unix milliseconds, or null if the parameter is absent. */
+    public @Nullable Long parseTimeParameter(String name) {
+        return parseParameter(
+                name,
+                "a time such as 2027-01-31T08:00:00Z",
+                text -> OffsetDateTime.parse(text).toInstant().toEpochMilli());
     }
 
     public <T extends Enum<T>> @Nullable T parseEnumParameter(String name, Class<T> type) {
@@ -62,6 +73,16 @@ public record Exchange(
                 name,
                 "one of " + Arrays.toString(type.getEnumConstants()),
                 text -> Enum.valueOf(type, text.toUpperCase(Locale.ROOT)));
+    }
+
+    /** Returns the constants in a comma-separated list, or null if the parameter is absent. */
+    public <T extends Enum<T>> @Nullable Set<T> parseEnumListParameter(String name, Class<T> type) {
+        return parseParameter(
+                name,
+                "a list of " + Arrays.toString(type.getEnumConstants()),
+                text -> Arrays.stream(text.split(",", -1))
+                        .map(constant -> Enum.valueOf(type, constant.strip().toUpperCase(Locale.ROOT)))
+                        .collect(Collectors.toSet()));
     }
 
     /** Binds the JSON body, with the path and query parameters as further fields, to {@code type}. */

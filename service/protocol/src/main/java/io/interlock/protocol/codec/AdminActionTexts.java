@@ -1,4 +1,4 @@
-package io.interlock.cli.client;
+package io.interlock.protocol.codec;
 
 import static java.util.stream.Collectors.joining;
 
@@ -7,10 +7,10 @@ import io.interlock.core.api.Role;
 import io.interlock.core.api.User;
 
 /** Describes a proposed change completely, so that the second administrator knows what they approve. */
-final class AdminActionTexts {
+public final class AdminActionTexts {
     private AdminActionTexts() {}
 
-    static String describeAction(AdminAction action) {
+    public static String describeAction(AdminAction action) {
         return switch (action) {
             case AdminAction.SetRuleMode setting -> describeSetting(setting);
             case AdminAction.CreateUser(User user) -> "create " + describeUser(user);

@@ -1,0 +1,69 @@
+package io.interlock.archive;
+
+import static io.interlock.core.Ranges.checkRange;
+
+import io.interlock.core.InvalidInputException;
+import io.interlock.protocol.http.JournalRecord;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A search of the journal, in log order. A null filter matches everything.
+ *
+ * @param kinds empty for all
+ * @param fromTimeMs the inclusive start, in Unix milliseconds
+ * @param toTimeMs the exclusive end
+ * @param fromVersion inclusive
+ * @param toVersion inclusive
+ * @param cursor the {@code nextCursor} of the previous page
+ */
+public record JournalQuery(
+        Set<JournalRecord.Kind> kinds,
+        @Nullable Long fromTimeMs,
+        @Nullable Long toTimeMs,
+        @Nullable Long fromVersion,
+        @Nullable Long toVersion,
+        @Nullable String station,
+        @Nullable String device,
+        @Nullable String user,
+        boolean isOldestFirst,
+        int limit,
+        @Nullable String cursor) {
+    public static final JournalQuery ALL =
+            new JournalQuery(Set.of(), null, null, null, null, null, null, null, true, DecisionQuery.MAX_LIMIT, null);
+
+    public JournalQuery {
+        checkRange("limit", limit, 1, DecisionQuery.MAX_LIMIT);
+        if (cursor != null && !cursor.matches("\\d{1,18}-\\d{1,9}")) {
+            throw new InvalidInputException("cursor is not the nextCursor of an earlier page");
+        }
+    }
+
+    public JournalQuery withCursor(String newCursor) {
+        return new JournalQuery(
+                kinds,
+                fromTimeMs,
+                toTimeMs,
+                fromVersion,
+                toVersion,
+                station,
+                device,
+                user,
+                isOldestFirst,
+                limit,
+                newCursor);
+    }
+
+    boolean includesKind(JournalRecord.Kind kind) {
+        return kinds.isEmpty() || kinds.contains(kind);
+    }
+
+    boolean matchesRecord(JournalRecord record) {
+        return includesKind(record.kind())
+                && (fromTimeMs == null || record.wallTimeMs() >= fromTimeMs)
+                && (toTimeMs == null || record.wallTimeMs() < toTimeMs)
+                && (station == null || record.stations().contains(station))
+                && (device == null || record.devices().contains(device))
+                && (user == null || user.equals(record.user()));
+    }
+}

@@ -1,0 +1,477 @@
+package io.interlock.archive;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Alarm;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Event;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.Observation;
+import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.PointVerification;
+import io.interlock.core.api.Receipt;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.StationCommissioning;
+import io.interlock.core.api.Submission;
+import io.interlock.core.api.SwitchRelease;
+import io.interlock.core.api.SwitchingOrder;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.Token;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.state.supervision.Circuits;
+import io.interlock.protocol.codec.AdminActionTexts;
+import io.interlock.protocol.http.JournalRecord;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns an archive entry into journal records. They are derived on reading, so every release's archive has a journal.
+ *
+ * @param model supplies names, and the stations of records that name only devices; null leaves those out
+ */
+record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
+    /** The kinds of which a record has stations only with a model. */
+    static final Set<JournalRecord.Kind> KINDS_WITH_DERIVED_STATIONS =
+            Set.of(JournalRecord.Kind.RELEASE, JournalRecord.Kind.ORDER, JournalRecord.Kind.ADMINISTRATION);
+
+    private static final int MAX_NAMED_IDS = 10;
+
+    /** Returns the records of the resources that {@code filter} accepts: first the reply, then its consequences. */
+    List<JournalRecord> listRecords(Predicate<Resource> filter) {
+        List<JournalRecord> records = new ArrayList<>();
+        if (entry.restore() != null) {
+            records.add(createRecord(
+                    JournalRecord.Kind.ADMINISTRATION,
+                    "RESTORED",
+                    null,
+                    List.of(),
+                    List.of(),
+                    null,
+                    "The cluster was restored, so earlier records may be missing: "
+                            + entry.restore().description()));
+        }
+        Stream.concat(
+                        Stream.ofNullable(entry.receipt()).map(Receipt::reply),
+                        entry.events().stream().map(Event::resource).filter(resource -> !repeatsReply(resource)))
+                .filter(filter)
+                .map(this::describeResource)
+                .filter(Objects::nonNull)
+                .forEach(records::add);
+        return records;
+    }
+
+    /** The event of an order may differ from the reply in its steps alone. */
+    private boolean repeatsReply(Resource resource) {
+        return resource instanceof SwitchingOrder order
+                && entry.receipt() != null
+                && entry.receipt().reply() instanceof SwitchingOrder reply
+                && order.id().equals(reply.id())
+                && order.state() == reply.state();
+    }
+
+    private @Nullable JournalRecord describeResource(Resource resource) {
+        Receipt receipt = entry.receipt();
+        Submission submission = receipt != null && receipt.reply().equals(resource) ? receipt.submission() : null;
+        Request request = submission == null ? null : submission.request();
+        String requester = submission == null ? null : submission.user();
+        return switch (resource) {
+            case Decision decision -> describeDecision(decision, request);
+            case Permit permit -> describePermit(permit, requester, request);
+            case RuleOverride override -> describeOverride(override, requester);
+            case Movement movement -> describeMovement(movement);
+            case Observation observation -> describeObservation(observation);
+            case Tag tag -> describeTag(tag, request);
+            case SwitchRelease release -> describeRelease(release, request);
+            case SwitchingOrder order -> describeOrder(order, requester, request);
+            case Alarm alarm -> describeAlarm(alarm);
+            case AdminChange change -> describeChange(change, requester);
+            case Token token ->
+                createAdministration(
+                        token.revoked() ? "TOKEN_REVOKED" : "TOKEN_ISSUED",
+                        findRequester(),
+                        List.of(),
+                        List.of(),
+                        token.id(),
+                        "Token '%s' of %s.".formatted(token.label(), token.user()));
+            case PointVerification point
+            when request instanceof Request.VerifyPoint verification ->
+                createAdministration(
+                        point.verified() ? "VERIFIED" : "ATTESTED",
+                        requester,
+                        List.of(),
+                        List.of(point.id()),
+                        null,
+                        joinSentences(
+                                "The addresses of " + describePoint(point.id()) + ".",
+                                formatJustification(verification.justification())));
+            case StationCommissioning station
+            when request instanceof Request.VerifyStation verification ->
+                createAdministration(
+                        "ATTESTED",
+                        requester,
+                        List.of(station.station()),
+                        List.of(),
+                        null,
+                        joinSentences(
+                                "The addresses of the whole station: %d of %d points are verified."
+                                        .formatted(station.verifiedCount(), station.pointCount()),
+                                formatJustification(verification.justification())));
+            default -> null;
+        };
+    }
+
+    private JournalRecord describeDecision(Decision decision, @Nullable Request request) {
+        String origin = switch (request) {
+            case Request.Dispatch dispatch -> " with permit " + dispatch.permitId();
+            case Request.ProxyCommand ignored -> " from the SCADA";
+            case Request.Command command when command.orderId() != null -> " in order " + command.orderId();
+            case null, default -> "";
+        };
+        return createRecord(
+                JournalRecord.Kind.DECISION,
+                decision.outcome().name(),
+                decision.user(),
+                List.of(decision.station()),
+                List.of(decision.device()),
+                decision.decisionId(),
+                joinSentences(
+                        describeCommand(decision.action(), decision.synchronize(), decision.device()) + origin + ".",
+                        joinReasons(decision.reasons()),
+                        decision.basis() == null ? "" : decision.basis().summary(),
+                        String.join(" ", decision.notes())));
+    }
+
+    /** Returns null for the issue and the dispatch, which the record of their decision states. */
+    private @Nullable JournalRecord describePermit(
+            Permit permit, @Nullable String requester, @Nullable Request request) {
+        if (permit.state() == PermitState.ISSUED || permit.state() == PermitState.DISPATCHED) {
+            return null;
+        }
+        boolean isSignature = request instanceof Request.ReleasePermit && permit.state() == PermitState.IN_DOUBT;
+        return createRecord(
+                JournalRecord.Kind.PERMIT,
+                isSignature ? "RELEASE_SIGNED" : permit.state().name(),
+                requireNonNullElse(requester, permit.holder()),
+                List.of(permit.station()),
+                List.of(permit.device()),
+                permit.id(),
+                joinSentences(
+                        "Permit of %s to %s."
+                                .formatted(
+                                        permit.holder(),
+                                        describeCommand(permit.action(), permit.synchronize(), permit.device())),
+                        permit.detail(),
+                        joinAttestations(permit.attestations())));
+    }
+
+    private JournalRecord describeOverride(RuleOverride override, @Nullable String requester) {
+        RuleOverride.Cancellation cancellation = override.cancellation();
+        return createRecord(
+                JournalRecord.Kind.OVERRIDE,
+                override.state().name(),
+                requireNonNullElse(requester, override.requestedBy()),
+                List.of(override.station()),
+                List.of(override.device()),
+                override.id(),
+                joinSentences(
+                        "Override of %s to %s, requested by %s%s."
+                                .formatted(
+                                        override.reasons().stream()
+                                                .map(reason -> reason.code().name())
+                                                .distinct()
+                                                .collect(Collectors.joining(", ")),
+                                        describeCommand(override.action(), override.synchronize(), override.device()),
+                                        override.requestedBy(),
+                                        override.approvedBy() == null
+                                                ? ""
+                                                : " and approved by " + override.approvedBy()),
+                        formatJustification(override.justification()),
+                        cancellation == null || cancellation.reason() == null
+                                ? ""
+                                : "Reason of " + cancellation.user() + ": " + cancellation.reason()));
+    }
+
+    private JournalRecord describeMovement(Movement movement) {
+        String cause = switch (movement.cause()) {
+            case PERMIT -> "under permit " + movement.permitId();
+            case RELAYED_COMMAND -> "on an unchecked command of the SCADA";
+            case UNCOMMANDED -> "without a command";
+        };
+        boolean isOpening = movement.action() == Action.OPEN;
+        return createRecord(
+                JournalRecord.Kind.MOVEMENT,
+                isOpening ? "OPENED" : "CLOSED",
+                movement.user(),
+                List.of(movement.station()),
+                List.of(movement.device()),
+                movement.permitId(),
+                joinSentences(
+                        "The " + describePoint(movement.device()) + describeCircuit(movement.device())
+                                + (isOpening ? " opened " : " closed ") + cause + ".",
+                        movement.networkVersion() == entry.networkVersion()
+                                ? ""
+                                : "That was at " + Instant.ofEpochMilli(movement.wallTimeMs()) + ".",
+                        movement.omittedCount() == 0
+                                ? ""
+                                : movement.omittedCount()
+                                        + " earlier movements exceeded the rate limit, and only a replay shows them."));
+    }
+
+    private JournalRecord describeObservation(Observation observation) {
+        return createRecord(
+                JournalRecord.Kind.OBSERVATION,
+                observation.outcome().name(),
+                null,
+                List.of(observation.station()),
+                List.of(observation.device()),
+                null,
+                joinSentences(
+                        "Shadow verdict on " + describeCommand(observation.action(), false, observation.device()) + ".",
+                        joinReasons(observation.reasons())));
+    }
+
+    private JournalRecord describeTag(Tag tag, @Nullable Request request) {
+        String event = switch (request) {
+            case Request.AddTag ignored -> "ADDED";
+            case Request.JoinTag ignored -> "JOINED";
+            case null, default -> tag.owners().isEmpty() ? "REMOVED" : "OWNER_REMOVED";
+        };
+        String target = Stream.of(tag.device(), tag.line(), tag.transformer(), tag.node())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow();
+        return createRecord(
+                JournalRecord.Kind.TAG,
+                event,
+                findRequester(),
+                tag.stations(),
+                List.of(target),
+                tag.id(),
+                joinSentences(
+                        tag.kind() + " on " + target
+                                + (tag.owners().isEmpty() ? "" : ", owned by " + String.join(", ", tag.owners())) + ".",
+                        requireNonNullElse(tag.warning(), ""),
+                        requireNonNullElse(tag.liveWarning(), ""),
+                        "Note: " + tag.note()));
+    }
+
+    private JournalRecord describeRelease(SwitchRelease release, @Nullable Request request) {
+        return createRecord(
+                JournalRecord.Kind.RELEASE,
+                release.withdrawn() ? "WITHDRAWN" : "RELEASED",
+                release.user(),
+                listStations(release.devices()),
+                release.devices(),
+                null,
+                joinSentences(
+                        (release.withdrawn() ? "No longer released for closing: " : "Released for closing: ")
+                                + joinIds(release.devices()) + ".",
+                        release.skipped().isEmpty()
+                                ? ""
+                                : "Skipped, because closed or moved since: " + joinIds(release.skipped()) + ".",
+                        request instanceof Request.ReleaseSwitches given
+                                ? formatJustification(given.justification())
+                                : ""));
+    }
+
+    private JournalRecord describeOrder(SwitchingOrder order, @Nullable String requester, @Nullable Request request) {
+        String event = switch (request) {
+            case Request.OrderRequest.CreateOrder ignored -> "CREATED";
+            case Request.OrderRequest.ApproveOrder ignored -> "APPROVED";
+            case Request.OrderRequest.StartOrder ignored -> "STARTED";
+            case Request.OrderRequest.HandOverOrder ignored -> "HANDED_OVER";
+            case Request.OrderRequest.ResumeOrder ignored -> "RESUMED";
+            case null, default ->
+                order.state().isActive() && order.stopReason() != null
+                        ? "STOPPED"
+                        : order.state().name();
+        };
+        List<String> devices =
+                order.steps().stream().map(OrderStep::device).distinct().toList();
+        return createRecord(
+                JournalRecord.Kind.ORDER,
+                event,
+                requester == null ? order.operator() : requester,
+                listStations(devices),
+                devices,
+                order.id(),
+                joinSentences(
+                        "Order '%s'%s: %d of %d steps are completed."
+                                .formatted(
+                                        order.title(),
+                                        order.operator() == null ? "" : " of " + order.operator(),
+                                        order.completedStepCount(),
+                                        order.stepCount()),
+                        requireNonNullElse(order.stopReason(), ""),
+                        request instanceof Request.OrderRequest.ResumeOrder resumption
+                                ? formatJustification(resumption.justification())
+                                : ""));
+    }
+
+    private JournalRecord describeAlarm(Alarm alarm) {
+        Request request =
+                entry.receipt() == null ? null : entry.receipt().submission().request();
+        String user = null;
+        String event;
+        if (request instanceof Request.AcknowledgeAlarm || request instanceof Request.AcknowledgeAlarms) {
+            event = "ACKNOWLEDGED";
+            user = findRequester();
+        } else if (request instanceof Request.ClearAlarm) {
+            event = alarm.state() == Alarm.State.CLEARED ? "CLEARED" : "CLEARING_SIGNED";
+            user = findRequester();
+        } else if (alarm.state() != Alarm.State.ACTIVE) {
+            event = "RETURNED";
+        } else {
+            event = alarm.networkVersion() == entry.networkVersion() ? "RAISED" : "PARTLY_RETURNED";
+        }
+        List<String> devices = Stream.concat(alarm.points().stream(), alarm.circuits().keySet().stream())
+                .distinct()
+                .toList();
+        return createRecord(
+                JournalRecord.Kind.ALARM,
+                event,
+                user,
+                alarm.station().equals(Alarm.NO_STATION) ? List.of() : List.of(alarm.station()),
+                devices,
+                alarm.id(),
+                joinSentences(
+                        alarm.code() + " (" + alarm.code().getPriority() + ").",
+                        alarm.message(),
+                        alarm.listSubjects().isEmpty() ? "" : "Concerns " + joinIds(alarm.listSubjects()) + ".",
+                        event.equals("PARTLY_RETURNED") && !alarm.returnedIds().isEmpty()
+                                ? "Returned: " + joinIds(alarm.returnedIds().reversed()) + "."
+                                : "",
+                        joinAttestations(alarm.attestations())));
+    }
+
+    private JournalRecord describeChange(AdminChange change, @Nullable String requester) {
+        String device = switch (change.action()) {
+            case AdminAction.SetRuleMode setting -> setting.device();
+            case AdminAction.SuspendSensor suspension -> suspension.sensor();
+            case AdminAction.ResumeSensor resumption -> resumption.sensor();
+            default -> null;
+        };
+        String station = change.action() instanceof AdminAction.SetRuleMode setting ? setting.station() : null;
+        return createAdministration(
+                change.state().name(),
+                requireNonNullElse(requester, change.proposedBy()),
+                Stream.ofNullable(station).toList(),
+                Stream.ofNullable(device).toList(),
+                change.id(),
+                joinSentences(
+                        "Proposal of %s to %s."
+                                .formatted(change.proposedBy(), AdminActionTexts.describeAction(change.action())),
+                        formatJustification(change.justification())));
+    }
+
+    private JournalRecord createAdministration(
+            String event,
+            @Nullable String user,
+            List<String> stations,
+            List<String> devices,
+            @Nullable String id,
+            String text) {
+        return createRecord(
+                JournalRecord.Kind.ADMINISTRATION,
+                event,
+                user,
+                stations.isEmpty() ? listStations(devices) : stations,
+                devices,
+                id,
+                text);
+    }
+
+    private JournalRecord createRecord(
+            JournalRecord.Kind kind,
+            String event,
+            @Nullable String user,
+            List<String> stations,
+            List<String> devices,
+            @Nullable String id,
+            String text) {
+        return new JournalRecord(
+                entry.networkVersion(), entry.wallTimeMs(), kind, event, user, stations, devices, id, text);
+    }
+
+    private @Nullable String findRequester() {
+        return entry.receipt() == null ? null : entry.receipt().submission().user();
+    }
+
+    private List<String> listStations(List<String> devices) {
+        return model == null
+                ? List.of()
+                : devices.stream()
+                        .mapToInt(this::findPoint)
+                        .filter(point -> point != IdIndex.ABSENT)
+                        .map(model::getPointStation)
+                        .distinct()
+                        .mapToObj(model.getStations()::getId)
+                        .toList();
+    }
+
+    private int findPoint(String id) {
+        return model == null ? IdIndex.ABSENT : model.getPoints().findIndex(id);
+    }
+
+    private String describePoint(String id) {
+        int point = findPoint(id);
+        return model == null || point == IdIndex.ABSENT ? "device " + id : model.describePoint(point);
+    }
+
+    private String describeCircuit(String id) {
+        int point = findPoint(id);
+        String circuit = model != null
+                        && point != IdIndex.ABSENT
+                        && model.isSwitch(point)
+                        && model.getSwitchKind(point) == SwitchKind.BREAKER
+                ? Circuits.describeCircuit(model, point)
+                : "";
+        return circuit.isEmpty() ? "" : " (" + circuit + ")";
+    }
+
+    private String describeCommand(Action action, boolean synchronize, String device) {
+        return action.formatCommand(synchronize) + " " + describePoint(device);
+    }
+
+    private static String formatJustification(String justification) {
+        return "Justification: " + justification;
+    }
+
+    private static String joinAttestations(List<Permit.Attestation> attestations) {
+        return attestations.stream()
+                .map(attestation -> "Signed by " + attestation.user() + ": " + attestation.justification())
+                .collect(Collectors.joining("; "));
+    }
+
+    private static String joinReasons(List<Reason> reasons) {
+        return reasons.stream().map(Reason::message).collect(Collectors.joining(" "));
+    }
+
+    private static String joinIds(List<String> ids) {
+        return ids.isEmpty()
+                ? "none"
+                : String.join(", ", ids.subList(0, Math.min(ids.size(), MAX_NAMED_IDS)))
+                        + (ids.size() > MAX_NAMED_IDS ? " and " + (ids.size() - MAX_NAMED_IDS) + " more" : "");
+    }
+
+    private static String joinSentences(String... sentences) {
+        return Stream.of(sentences).filter(sentence -> !sentence.isEmpty()).collect(Collectors.joining(" "));
+    }
+}

@@ -1,0 +1,265 @@
+package io.interlock.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.archive.store.MemoryStore;
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.Event;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.SwitchingOrder;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.TestInterlock;
+import io.interlock.core.telemetry.PointValue;
+import io.interlock.protocol.http.JournalPage;
+import io.interlock.protocol.http.JournalRecord;
+import io.interlock.protocol.http.JournalRecord.Kind;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Station A has the breaker A.Q0 with the load D, and station B the breaker B.Q0. */
+class JournalTest {
+    private static final ModelDefinition DEFINITION = new TestNetworkBuilder()
+            .addSource("G", "A.1")
+            .addBreaker("A.Q0", "A.1", "A.2", Position.CLOSED)
+            .addLoad("D", "A.2")
+            .selectStation("B")
+            .addBreaker("B.Q0", "B.1", "B.2", Position.CLOSED)
+            .buildDefinition();
+    private static final GridModel MODEL = GridModel.compile(DEFINITION);
+    private static final String NOTE = "=HYPERLINK(\"x\"), Müller\nsecond line";
+
+    private final TestInterlock interlock = new TestInterlock(DEFINITION);
+
+    @Test
+    void recordsAnIncidentInOrderWithItsUsersAndJustifications() {
+        runIncident();
+
+        List<JournalRecord> records = readPages(RecordedRun.createArchive(listEntries()), JournalQuery.ALL);
+
+        assertThat(records)
+                .map(record -> record.kind() + " " + record.event() + " " + record.user())
+                .containsExactly(
+                        "MOVEMENT OPENED null",
+                        "ALARM RAISED null",
+                        "ALARM ACKNOWLEDGED bob",
+                        "RELEASE RELEASED alice",
+                        "RELEASE WITHDRAWN bob",
+                        "TAG ADDED bob",
+                        "DECISION REFUSED alice",
+                        "TAG REMOVED bob",
+                        "ORDER CREATED carol",
+                        "ORDER CANCELLED carol",
+                        "ADMINISTRATION PROPOSED admin1",
+                        "ADMINISTRATION APPLIED admin2",
+                        "DECISION DISPATCHED alice",
+                        "PERMIT COMPLETED alice",
+                        "MOVEMENT CLOSED alice",
+                        "DECISION DISPATCHED alice",
+                        "PERMIT COMPLETED alice",
+                        "MOVEMENT OPENED alice",
+                        "MOVEMENT CLOSED null");
+        assertThat(records.getFirst().text()).contains("breaker A.Q0", "load D) opened without a command");
+        assertThat(records.get(3).text()).isEqualTo("Released for closing: A.Q0. Justification: patrolled");
+        assertThat(records.get(4))
+                .extracting(JournalRecord::text, JournalRecord::stations)
+                .containsExactly("No longer released for closing: A.Q0. Justification: conductor down", List.of("A"));
+    }
+
+    /** The index covers no entry, some or all. The wall clock steps back twice. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 10})
+    void findsWhatAFilterOfAllRecordsFindsWhileTheIndexCatchesUp(int catchUpCount) {
+        for (int index = 0; index < 16; index++) {
+            runIncident();
+        }
+        List<ArchiveEntry> entries = new ArrayList<>();
+        for (ArchiveEntry entry : listEntries()) {
+            long timeMs = entry.wallTimeMs() - (entries.size() / 100) * 60_000L;
+            entries.add(new ArchiveEntry(entry.networkVersion(), timeMs, entry.receipt(), entry.events(), null));
+        }
+        assertThat(entries).hasSizeGreaterThan(220);
+        Archive archive = createArchiveWithoutIndex(entries);
+        for (int index = 0; index < catchUpCount; index++) {
+            archive.append(List.of());
+        }
+        List<JournalRecord> all = entries.stream()
+                .flatMap(entry -> new JournalRecords(entry, MODEL).listRecords(resource -> true).stream())
+                .toList();
+
+        Random random = new Random(catchUpCount);
+        int matchCount = 0;
+        for (int index = 0; index < 300; index++) {
+            JournalQuery query = createRandomQuery(random, all);
+            List<JournalRecord> expected = all.stream()
+                    .filter(record -> query.matchesRecord(record)
+                            && record.networkVersion() >= requireNonNullElse(query.fromVersion(), 0L)
+                            && record.networkVersion() <= requireNonNullElse(query.toVersion(), Long.MAX_VALUE))
+                    .toList();
+            assertThat(readPages(archive, query))
+                    .as("%s", query)
+                    .isEqualTo(query.isOldestFirst() ? expected : expected.reversed());
+            matchCount += expected.isEmpty() ? 0 : 1;
+        }
+        assertThat(matchCount).isGreaterThan(150);
+    }
+
+    @Test
+    void indexesTheEntriesThatReplaceRemovedOnes() {
+        runIncident();
+        List<ArchiveEntry> entries = listEntries();
+        Archive archive = RecordedRun.createArchive(entries);
+        ArchiveEntry release = entries.get(2);
+        long version = entries.get(5).networkVersion();
+
+        archive.removeEntriesFrom(version);
+        archive.append(List.of(new ArchiveEntry(version, 0, release.receipt(), List.of(), null)));
+
+        assertThat(readPages(
+                        archive,
+                        new JournalQuery(
+                                Set.of(Kind.RELEASE, Kind.ORDER),
+                                null,
+                                1L,
+                                null,
+                                null,
+                                null,
+                                "A.Q0",
+                                null,
+                                true,
+                                1,
+                                null)))
+                .map(JournalRecord::networkVersion)
+                .containsExactly(version);
+    }
+
+    @Test
+    void exportsCsvThatASpreadsheetReadsAsText() throws IOException {
+        ArchiveEntry entry = new ArchiveEntry(
+                7,
+                Instant.parse("2027-07-01T01:12:03.045Z").toEpochMilli(),
+                null,
+                List.of(new Event(
+                        7,
+                        0,
+                        new Movement("=1+1", "A", Action.OPEN, Movement.Cause.PERMIT, "@bob", "p-1", 7, 0, 0, 0))),
+                null);
+
+        assertThat(exportCsv(List.of(entry), new JournalCsv(ZoneId.of("Europe/Berlin"), true)))
+                .startsWith("\uFEFF\"time\";\"milliseconds\";")
+                .contains(
+                        "\r\n\"2027-07-01 03:12:03\";\"45\";\"UTC+02:00\";\"7\";\"MOVEMENT\";\"OPENED\";\"'@bob\";\"A\";\"'=1+1\";");
+        runIncident();
+        assertThat(exportCsv(listEntries(), new JournalCsv(ZoneOffset.UTC, false)))
+                .contains(",\"DO_NOT_OPERATE on A.Q0, owned by bob. Note: " + NOTE.replace("\"", "\"\"") + "\"\r\n");
+    }
+
+    private void runIncident() {
+        interlock.changePoint("A.Q0", PointValue.OPEN);
+        interlock.advanceTime(1_000);
+        interlock.submitRequest("bob", new Request.AcknowledgeAlarms(null, null, null, null));
+        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("A.Q0"), false, null, "patrolled"));
+        interlock.advanceTime(1_000);
+        interlock.submitRequest(
+                "bob", new Request.ReleaseSwitches(null, List.of("A.Q0"), true, null, "conductor down"));
+        Tag tag = (Tag) interlock.submitRequest(
+                "bob", new Request.AddTag(null, TagKind.DO_NOT_OPERATE, "A.Q0", null, null, NOTE));
+        interlock.requestAndDispatch("A.Q0", Action.CLOSE);
+        interlock.advanceTime(1_000);
+        interlock.submitRequest("bob", new Request.RemoveTag(null, tag.id()));
+        SwitchingOrder order = (SwitchingOrder) interlock.submitRequest(
+                "carol",
+                new Request.OrderRequest.CreateOrder(
+                        null, "Outage", List.of(new OrderStep("B.Q0", Action.OPEN, false, null)), false, List.of()));
+        interlock.submitRequest("carol", new Request.OrderRequest.CancelOrder(null, order.id(), null));
+        interlock.applyChange(new AdminAction.SetRuleMode(ReasonCode.NETWORK_SPLIT, RuleMode.LOCKED, "B", null));
+        interlock.advanceTime(1_000);
+        interlock.executeInField(interlock.requestAndDispatch("A.Q0", Action.CLOSE));
+        interlock.executeInField(interlock.requestAndDispatch("B.Q0", Action.OPEN));
+        interlock.changePoint("B.Q0", PointValue.CLOSED);
+        interlock.advanceTime(6_000);
+    }
+
+    private List<ArchiveEntry> listEntries() {
+        InterlockState state = new InterlockState(interlock.getModels());
+        return interlock.getEntries().stream()
+                .map(entry -> ArchiveEntry.create(entry, state.applyEntry(entry, entry.term())))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Returns an archive as release 2.0.0 leaves it. */
+    private static Archive createArchiveWithoutIndex(List<ArchiveEntry> entries) {
+        MemoryStore store = new MemoryStore();
+        new Archive(store).append(entries);
+        for (Keys keys : List.of(Keys.JOURNAL, Keys.JOURNAL_PROGRESS, Keys.CLOCK_STEP)) {
+            store.deleteRange(keys.createKey(), keys.createKey(-1));
+        }
+        return new Archive(store);
+    }
+
+    private static JournalQuery createRandomQuery(Random random, List<JournalRecord> all) {
+        Supplier<JournalRecord> anyRecord = () -> all.get(random.nextInt(all.size()));
+        return new JournalQuery(
+                random.nextBoolean()
+                        ? Set.of()
+                        : Set.copyOf(
+                                List.of(anyRecord.get().kind(), anyRecord.get().kind())),
+                pickFilter(random, anyRecord.get().wallTimeMs()),
+                pickFilter(random, anyRecord.get().wallTimeMs()),
+                pickFilter(random, anyRecord.get().networkVersion()),
+                pickFilter(random, anyRecord.get().networkVersion()),
+                pickFilter(random, random.nextBoolean() ? "A" : "B"),
+                pickFilter(random, random.nextBoolean() ? "A.Q0" : "B.Q0"),
+                pickFilter(random, anyRecord.get().user()),
+                random.nextBoolean(),
+                1 + random.nextInt(40),
+                null);
+    }
+
+    private static <T> T pickFilter(Random random, T value) {
+        return random.nextInt(4) == 0 ? value : null;
+    }
+
+    private static List<JournalRecord> readPages(Archive archive, JournalQuery query) {
+        JournalPage page = archive.searchJournal(query, MODEL);
+        assertThat(page.records()).hasSizeLessThanOrEqualTo(query.limit());
+        return page.nextCursor() == null
+                ? page.records()
+                : Stream.concat(
+                                page.records().stream(),
+                                readPages(archive, query.withCursor(page.nextCursor())).stream())
+                        .toList();
+    }
+
+    private static String exportCsv(List<ArchiveEntry> entries, JournalCsv format) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        format.writeRecords(RecordedRun.createArchive(entries), JournalQuery.ALL, MODEL, output);
+        return output.toString(UTF_8);
+    }
+}

@@ -1,0 +1,86 @@
+// Searches and exports the journal. The filters are in the URL, and each record links to the replay of its moment.
+
+import { downloadFile } from "./api.js";
+import { createBadge, createButton, createElement, createLongList, formatConstant, formatTime } from "./dom.js";
+import { createCursorTable, createTablePage } from "./live-table.js";
+import { createFilters, createPageLink, listFilterValues } from "./page-parts.js";
+import { getStationName } from "./station-names.js";
+
+const COLLAPSED_STATION_COUNT = 2;
+const KINDS = [
+  "DECISION",
+  "PERMIT",
+  "OVERRIDE",
+  "MOVEMENT",
+  "OBSERVATION",
+  "TAG",
+  "RELEASE",
+  "ORDER",
+  "ALARM",
+  "ADMINISTRATION",
+];
+const TIME_FIELD = { type: "datetime-local", step: 1, max: "9999-12-31T23:59" };
+const FILTERS = [
+  {
+    name: "kinds",
+    label: "Kind",
+    options: Object.fromEntries([["", "any"], ...KINDS.map((kind) => [kind, formatConstant(kind)])]),
+  },
+  { name: "station", label: "Station" },
+  { name: "device", label: "Device" },
+  { name: "user", label: "User" },
+  { name: "from", label: "From", ...TIME_FIELD },
+  { name: "to", label: "To", ...TIME_FIELD },
+];
+
+/** Returns the replay's parameters for `record`. A decision opens on the state that it was checked on. */
+export function createReplayParameters({ kind, networkVersion, stations, devices }) {
+  return {
+    at: kind === "DECISION" ? networkVersion - 1 : networkVersion,
+    ...(stations.length > 0 && { id: stations[0] }),
+    ...(stations.length === 1 && devices.length === 1 && { select: devices[0] }),
+  };
+}
+
+const COLUMNS = {
+  Time: (record) =>
+    createPageLink(
+      createElement("time", { title: `Replay version ${record.networkVersion}` }, formatTime(record.wallTimeMs)),
+      "replay",
+      createReplayParameters(record),
+    ),
+  Kind: (record) => formatConstant(record.kind),
+  Event: (record) => createBadge(record.event),
+  User: (record) => record.user,
+  Station: (record) => createLongList(record.stations.map(getStationName), COLLAPSED_STATION_COUNT),
+  Record: (record) => createElement("p", { title: record.id }, record.text),
+};
+
+/** A spreadsheet expects semicolons where the decimal separator is a comma. */
+function selectDelimiter() {
+  return (1.5).toLocaleString().includes(",") ? "semicolon" : "comma";
+}
+
+export function createJournalPage({ parameters }) {
+  const table = createCursorTable("Journal", COLUMNS, "/v1/journal", (page) => page.records);
+  const listFilters = () =>
+    listFilterValues(FILTERS, parameters).map(([name, value]) => [
+      name,
+      name === "from" || name === "to" ? (new Date(value).toJSON() ?? value) : value,
+    ]);
+  const applyFilters = () => table.setQuery(listFilters());
+  function exportJournal() {
+    const query = new URLSearchParams([
+      ...listFilters(),
+      ["timeZone", Intl.DateTimeFormat().resolvedOptions().timeZone],
+      ["delimiter", selectDelimiter()],
+    ]);
+    return downloadFile(`/v1/journal-export?${query}`, "journal.csv");
+  }
+  const filters = createFilters(FILTERS, parameters, applyFilters, "change");
+  filters.append(createElement("div", { class: "actions pager" }, createButton("Export CSV", exportJournal)));
+  applyFilters();
+  const page = createTablePage("heartbeat", [table], filters);
+  page.element.classList.add("journal");
+  return page;
+}
