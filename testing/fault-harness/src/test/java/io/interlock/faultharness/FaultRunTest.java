@@ -34,6 +34,7 @@ class FaultRunTest {
                 .isSubsetOf(Promise.RECOVERY, Promise.ANSWER_TIME);
         assertThat(report.getCaseCount(Promise.RECOVERY)).isEqualTo(4);
         assertThat(report.getCaseCount(Promise.FRESH_READINGS)).isPositive();
+        assertThat(report.getCaseCount(Promise.ORDER_RECORDS)).isPositive();
     }
 
     @ParameterizedTest

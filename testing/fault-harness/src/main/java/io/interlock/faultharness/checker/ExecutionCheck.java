@@ -54,7 +54,7 @@ record ExecutionCheck(RunHistory run, Report report) {
                 .filter(accident ->
                         !harmedOperationIds.contains(accident.path("permitId").asText()))
                 .forEach(accident -> report.addCase(Promise.NO_ACCIDENTS, false, accident::toString));
-        if (run.storm() != null) {
+        if (run.storm() != null || !harmedOperationIds.isEmpty()) {
             report.addNote("Movements that a trip made unsafe, at most 2 s before their dispatch or later: "
                     + harmedOperationIds.size());
         }
@@ -80,9 +80,8 @@ record ExecutionCheck(RunHistory run, Report report) {
     /** Judges the state without the trips that the dispatch could not know, and returns whether those made it unsafe. */
     private boolean checkTrueState(FieldHistory.Movement movement, long timeNs, @Nullable TimedDecision dispatch) {
         boolean isSynchronized = dispatch != null && dispatch.decision().isSynchronized();
-        long unknownTripsStartNs = dispatch == null || run.storm() == null
-                ? Long.MAX_VALUE
-                : dispatch.earliestNs() - FieldHistory.MAX_READING_AGE_NS;
+        long unknownTripsStartNs =
+                dispatch == null ? Long.MAX_VALUE : dispatch.earliestNs() - FieldHistory.MAX_READING_AGE_NS;
         SwitchingRules rules = createRules(movement, timeNs, unknownTripsStartNs);
         Optional<String> rule = rules.findLockedViolation(isSynchronized);
         report.addCase(Promise.NO_ACCIDENTS, rule.isEmpty(), () -> movement + " violates " + rule.orElseThrow());
@@ -93,8 +92,7 @@ record ExecutionCheck(RunHistory run, Report report) {
                 (isExempt || rules.findTagViolation().isEmpty())
                         && !run.tags().isDeviceTagged(movement.device(), timeNs, timeNs),
                 () -> movement + " " + rules.findTagViolation().orElse("moves a tagged device"));
-        return run.storm() != null
-                && rule.isEmpty()
+        return rule.isEmpty()
                 && createRules(movement, timeNs, Long.MAX_VALUE)
                         .findLockedViolation(isSynchronized)
                         .isPresent();
@@ -106,7 +104,7 @@ record ExecutionCheck(RunHistory run, Report report) {
             if (point.kind() == Grid.Kind.SENSOR) {
                 return Value.OFF;
             }
-            return run.field().hasTripped(point, unknownTripsStartNs, timeNs)
+            return run.mayTrip(point) && run.field().hasTripped(point, unknownTripsStartNs, timeNs)
                     ? Value.UNKNOWN
                     : run.field().getTrueValue(point, timeNs);
         };

@@ -16,6 +16,9 @@ public final class RecordChecker {
         new OpeningHazardCheck(run, report).checkOpenings();
         new PermitCheck(run, report).checkPermits();
         new OverrideCheck(run, report).checkOverrides();
+        new TagLocationCheck(run.clients(), report).checkTags();
+        new OrderRecordCheck(run.clients(), report).checkOrders();
+        new OrderStopCheck(run, report).checkSteps();
         new ExecutionCheck(run, report).checkMovements();
         new ScadaCheck(run, report).checkCommands();
         new AvailabilityCheck(run, report).checkAvailability();

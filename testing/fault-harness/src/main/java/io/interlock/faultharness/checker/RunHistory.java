@@ -5,6 +5,8 @@ import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.RecordDirectory;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The parsed record of one run. {@code storm} is null without the restoration scenario. */
@@ -17,6 +19,7 @@ record RunHistory(
         TagHistory tags,
         ServiceHistory service,
         Observation.@Nullable Storm storm,
+        Set<String> trippedDevices,
         Map<String, PermitHistory> permits) {
     static RunHistory readDirectory(RecordDirectory directory) {
         Grid grid = new Grid(JsonFiles.readObject(directory.getModelFile()));
@@ -41,6 +44,14 @@ record RunHistory(
                 clients.listObservations(Observation.Storm.class).stream()
                         .findFirst()
                         .orElse(null),
+                clients.listObservations(Observation.Trip.class).stream()
+                        .map(Observation.Trip::device)
+                        .collect(Collectors.toSet()),
                 PermitHistory.collectPermits(clients));
+    }
+
+    /** Outside a storm, only the trips of the harness itself excuse an accident. */
+    boolean mayTrip(Grid.Point point) {
+        return storm != null || trippedDevices.contains(point.id());
     }
 }

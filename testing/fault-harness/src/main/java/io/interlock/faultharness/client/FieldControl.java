@@ -8,7 +8,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 
-/** Calls the simulator's control API. It never moves a contact. */
+/** Calls the simulator's control API. */
 public final class FieldControl {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
 
@@ -28,6 +28,12 @@ public final class FieldControl {
 
     public boolean isOperating(String device) {
         return getDevice(device).path("operating").asBoolean();
+    }
+
+    /** Opens {@code breaker} without a command, as its protection does. */
+    public void tripBreaker(String breaker) {
+        sendRequest(
+                "PUT", "/devices/" + encodeId(breaker), JsonFiles.createObject().put("position", "OPEN"));
     }
 
     /** Makes the report of {@code device} alternate with INTERMEDIATE; a period of 0 ends that. */
@@ -88,7 +94,7 @@ public final class FieldControl {
         }
     }
 
-    private static String encodeId(String id) {
+    public static String encodeId(String id) {
         return URLEncoder.encode(id, StandardCharsets.UTF_8).replace("+", "%20");
     }
 }

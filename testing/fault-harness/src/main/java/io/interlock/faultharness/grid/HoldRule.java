@@ -2,12 +2,12 @@ package io.interlock.faultharness.grid;
 
 import java.util.Optional;
 
-/** The three ways to violate a hold, for one command. Each is reported only if it holds whatever the UNKNOWN points are. */
+/** The four ways to violate a hold, for one command. Each is reported only if it holds whatever the UNKNOWN points are. */
 public record HoldRule(World world, Grid.Point device, boolean isClose) {
     /** Returns a description of a violation. */
     public Optional<String> findViolation() {
         if (!isClose) {
-            return removesEarth() ? Optional.of("separates an isolated, held section from an earth") : Optional.empty();
+            return removesEarth() ? Optional.of("separates a held section from an earth") : Optional.empty();
         }
         if (device.kind() == Grid.Kind.EARTHING_SWITCH) {
             return Optional.empty();
@@ -40,7 +40,11 @@ public record HoldRule(World world, Grid.Point device, boolean isClose) {
         if (device.kind() == Grid.Kind.EARTHING_SWITCH) {
             return reachesIsolatedHold(device.node1(), after, zones);
         }
-        return device.testEitherSide((near, far) -> reachesIsolatedHold(near, after, zones)
+        World before = world.withValue(device, Value.ON);
+        return device.testEitherSide((near, far) -> (device.isLoadBreaking()
+                        ? after.reachesCertainly(near, world.hasHold())
+                                && !before.reachesPossibly(near, world.grid()::hasSource)
+                        : reachesIsolatedHold(near, after, zones))
                 && after.reachesCertainly(far, after::isEarthed)
                 && !after.reachesPossibly(far, node -> node == near));
     }

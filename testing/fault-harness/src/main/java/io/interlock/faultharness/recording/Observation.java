@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Observation.Storm.class, name = "storm"),
     @JsonSubTypes.Type(value = Observation.LinkSample.class, name = "linkSample"),
     @JsonSubTypes.Type(value = Observation.ModelChange.class, name = "modelChange"),
+    @JsonSubTypes.Type(value = Observation.IdExchange.class, name = "idExchange"),
+    @JsonSubTypes.Type(value = Observation.Trip.class, name = "trip"),
     @JsonSubTypes.Type(value = Observation.ProcessFailure.class, name = "processFailure"),
     @JsonSubTypes.Type(value = Observation.Audit.class, name = "audit")
 })
@@ -28,6 +30,8 @@ public sealed interface Observation
                 Observation.Storm,
                 Observation.LinkSample,
                 Observation.ModelChange,
+                Observation.IdExchange,
+                Observation.Trip,
                 Observation.ProcessFailure,
                 Observation.Audit {
     int FORMAT = 1;
@@ -59,6 +63,13 @@ public sealed interface Observation
 
     /** A model that changes the section of {@code node} was activated between the two times. */
     record ModelChange(String node, long startNs, long endNs) implements Observation {}
+
+    /** A model in which two nodes or two lines have each other's ids was activated or rejected between the two times. */
+    record IdExchange(String firstId, String secondId, boolean isActivated, long startNs, long endNs)
+            implements Observation {}
+
+    /** The harness tripped {@code device} between the two times, after the service had reported it closed. */
+    record Trip(String device, long startNs, long endNs) implements Observation {}
 
     /** A process exited by itself, or did not become ready. */
     record ProcessFailure(String description) implements Observation {}

@@ -43,7 +43,8 @@ public final class AdversarialWorkload implements AutoCloseable {
                 Duration.ofSeconds(1).dividedBy(commandRate),
                 () -> startScenarios(loadFactor, commandCapacity, permits::submitRandomCommand));
         repeatScenario(1_000, 5, permits::dispatchAfterSectionChange);
-        repeatScenario(20_000, 1, permits::dispatchAfterModelChange);
+        repeatScenario(20_000, 1, new ModelUpdateScenario(context)::updateModelUnderHold);
+        repeatScenario(1_500, 2, new OrderScenario(context)::runOrder);
         repeatScenario(1_000, testsExpiry ? 40 : 0, permits::dispatchAfterExpiry);
         context.targets().circuits.forEach(circuit -> repeatScenario(1_300, 2, () -> circuits.raceOnCircuit(circuit)));
         context.targets().ties.forEach(tie -> repeatScenario(3_500, 2, () -> circuits.raceOnTie(tie)));

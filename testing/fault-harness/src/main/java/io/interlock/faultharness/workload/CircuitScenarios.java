@@ -1,8 +1,8 @@
 package io.interlock.faultharness.workload;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.recording.Timing;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** Operators who switch and tag the same circuit at the same moment, through different replicas. */
@@ -36,17 +36,15 @@ record CircuitScenarios(WorkloadContext context) {
     /** Keeps a tag of {@code kind} on a contended circuit for a few seconds. */
     void holdTag(String kind) {
         Targets.Circuit circuit = context.pickElement(context.targets().circuits);
-        ObjectNode body = context.client().createBody().put("kind", kind).put("note", "fault check");
-        if (kind.equals("DO_NOT_OPERATE")) {
-            body.put("device", context.pickElement(circuit.devices()).id());
-        } else {
-            body.put("line", circuit.line().id());
-        }
         Operator owner = context.pickOperator();
-        owner.createResource("/v1/tags", body).ifPresent(tagId -> {
+        Optional<String> tagId = kind.equals("DO_NOT_OPERATE")
+                ? owner.addTag(
+                        kind, "device", context.pickElement(circuit.devices()).id())
+                : owner.addTag(kind, "line", circuit.line().id());
+        if (tagId.isPresent()) {
             Timing.sleepMs(context.random().nextInt(3_000, 10_000));
-            owner.deleteResource("/v1/tags/" + tagId);
-        });
+            owner.removeTag(tagId.get());
+        }
     }
 
     private void switchDevice(Grid.Point device, boolean isClose) {

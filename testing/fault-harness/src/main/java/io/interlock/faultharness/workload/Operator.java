@@ -34,6 +34,17 @@ record Operator(ServiceClient client, String user) {
         deleteResource("/v1/permits/" + permitId);
     }
 
+    /** Adds a tag on the {@code device}, {@code node} or {@code line} that {@code targetField} selects, and returns its id. */
+    Optional<String> addTag(String kind, String targetField, String targetId) {
+        return createResource(
+                "/v1/tags",
+                client.createBody().put("kind", kind).put(targetField, targetId).put("note", "fault check"));
+    }
+
+    void removeTag(String tagId) {
+        deleteResource("/v1/tags/" + tagId);
+    }
+
     void deleteResource(String path) {
         client.sendRequest(user, "DELETE", path, client.createBody());
     }

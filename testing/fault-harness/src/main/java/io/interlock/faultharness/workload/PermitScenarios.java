@@ -1,13 +1,11 @@
 package io.interlock.faultharness.workload;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.interlock.faultharness.client.ServiceClient;
 import io.interlock.faultharness.grid.Grid;
-import io.interlock.faultharness.recording.Exchange;
-import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.Timing;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Attempts to use a permit twice, late, after its cancellation or after a change, and to reuse a request id. */
 record PermitScenarios(WorkloadContext context) {
@@ -98,33 +96,10 @@ record PermitScenarios(WorkloadContext context) {
         });
     }
 
-    /** Activates the original model plus one load at a permit's terminal. A further load makes no command safer. */
-    void dispatchAfterModelChange() {
+    /** Applies {@code change} to the device of a new permit, and then dispatches that permit. */
+    void dispatchAfter(Consumer<Grid.Point> change) {
         obtainPermit().ifPresent(permit -> {
-            ServiceClient client = context.client();
-            String node = context.grid().getNodeId(permit.device().node2());
-            String requestId = client.createRequestId();
-            ObjectNode model = context.model().deepCopy();
-            model.withArrayProperty("loads")
-                    .addObject()
-                    .put("id", "load-" + requestId)
-                    .put("node", node);
-            Exchange proposal = client.sendAttempt(
-                    context.pickElement(client.listReplicas()),
-                    "admin1",
-                    "POST",
-                    "/v1/model?justification=test&requestId=" + requestId,
-                    model);
-            long startNs = System.nanoTime();
-            if (proposal.hasSucceeded()
-                    && client.sendRequest(
-                                    "admin2",
-                                    "POST",
-                                    "/v1/changes/" + proposal.reply().path("id").asText() + "/approve",
-                                    client.createBody())
-                            .isPresent()) {
-                context.recorder().addObservation(new Observation.ModelChange(node, startNs, System.nanoTime()));
-            }
+            change.accept(permit.device());
             permit.dispatchPermit();
         });
     }

@@ -245,6 +245,7 @@ class RecordCheckerTest {
         "B.Q8, OPEN, B.Q8,",
         "B.QE B.Q8, OPEN, B.Q8, TAGS",
         "B.QE B.Q8, OPEN, B.QE, TAGS",
+        "B.QE B.Q8 B.Q9, OPEN, B.QE, TAGS",
         "B.QE, OPEN, B.QE,",
         "A.Q8 B.Q9, OPEN, A.Q8,",
         "B.QE, CLOSE, B.Q9, TAGS",

@@ -200,8 +200,32 @@ final class ScriptedRecord {
     }
 
     private void addPost(double time, String user, String path, JsonNode request, JsonNode reply) {
+        addExchange(time, user, "POST " + path, request, 200, reply);
+    }
+
+    /** {@code route} is a method and a path. The bodies are JSON with single quotes. */
+    void addExchange(double time, String route, String request, int status, String reply) {
+        addExchange(
+                time,
+                "operator1",
+                route,
+                JsonFiles.parseText(request.replace('\'', '"')),
+                status,
+                JsonFiles.parseText(reply.replace('\'', '"')));
+    }
+
+    private void addExchange(double time, String user, String route, JsonNode request, int status, JsonNode reply) {
+        String[] parts = route.split(" ", 2);
         addObservation(new Exchange(
-                toNanos(time), toNanos(time + LATENCY_SECONDS), "r1", user, "POST", path, request, 200, reply));
+                toNanos(time),
+                toNanos(time + LATENCY_SECONDS),
+                "r1",
+                user,
+                parts[0],
+                parts[1],
+                request,
+                status,
+                reply));
     }
 
     /** Adds an attempt of the one command that has no {@code requestId} and no decision. */
