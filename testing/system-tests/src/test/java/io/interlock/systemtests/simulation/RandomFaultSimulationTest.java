@@ -1,5 +1,6 @@
 package io.interlock.systemtests.simulation;
 
+import java.util.concurrent.atomic.LongAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,23 +47,40 @@ class RandomFaultSimulationTest {
 
     @Test
     void keepsEveryPromiseAndResumesAfterHealing() {
-        runSeeds(SEED_COUNT, seed -> Iec104Field.NONE);
+        runSeeds(SEED_COUNT, seed -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS));
     }
 
     /** 72 seeds cover every pair of behaviors once. */
     @Test
     void keepsEveryPromiseWithDeviatingOutstations(@TempDir Path directory) {
-        runSeeds(Integer.getInteger("simulation.seedCount", 72), seed -> Iec104Field.createMixed(seed, directory));
+        runSeeds(Integer.getInteger("simulation.seedCount", 72), seed -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS, Iec104Field.createMixed(seed, directory)));
     }
 
-    private static void runSeeds(int seedCount, LongFunction<Iec104Field> fieldFactory) {
+    @Test
+    void keepsHoldsAndOrdersThroughModelUpdatesAndTrips() {
+        int seedCount = Integer.getInteger("simulation.seedCount", 40);
+        LongAdder holdCount = new LongAdder();
+        LongAdder reclosingCount = new LongAdder();
+
+        runSeeds(
+                seedCount,
+                seed -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS, Iec104Field.NONE, (cluster, operators) -> {
+                    new SimulatedCrew(cluster, operators, holdCount::increment).start();
+                    new SimulatedOrders(cluster, operators, reclosingCount::increment).start();
+                }));
+
+        System.out.printf("%s holds, %s released trips that an order reclosed%n", holdCount, reclosingCount);
+        assertThat(List.of(holdCount.sum(), reclosingCount.sum())).allMatch(count -> count >= seedCount / 2);
+    }
+
+    private static void runSeeds(int seedCount, LongFunction<SimulationRun.Summary> run) {
         Map<Long, Throwable> failureBySeed = Collections.synchronizedMap(new TreeMap<>());
         List<SimulationRun.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
                 .parallel()
                 .boxed()
                 .flatMap(seed -> {
                     try {
-                        return Stream.of(SimulationRun.runSeed(seed, RuleModes.DEFAULTS, fieldFactory.apply(seed)));
+                        return Stream.of(run.apply(seed));
                     } catch (AssertionError | RuntimeException e) {
                         failureBySeed.put(seed, e);
                         return Stream.empty();

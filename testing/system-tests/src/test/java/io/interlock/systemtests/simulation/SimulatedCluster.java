@@ -62,7 +62,7 @@ final class SimulatedCluster {
     private final Iec104Field iec104;
     private final Set<String> foreignOperationIds = new HashSet<>();
     private final Map<String, Station> stationById = new HashMap<>();
-    private final List<PromiseChecker> checkers;
+    private final List<PromiseChecker> checkers = new ArrayList<>();
     private final Map<String, SimulatedProcess> processByGateway = new TreeMap<>();
 
     SimulatedCluster(long seed, int replicaCount, RuleModes rules) {
@@ -73,10 +73,10 @@ final class SimulatedCluster {
         this.iec104 = iec104;
         world = new SimulatedWorld(seed);
         group = new SimulatedReplicaGroup(world, replicaCount, MODEL, rules);
-        checkers = List.of(
+        checkers.addAll(List.of(
                 new FreshnessChecker(device -> iec104.hidesTravel(device.substring(0, 1))),
                 new SingleUseChecker(),
-                new AccidentChecker());
+                new AccidentChecker()));
         log = new CommittedLog(world, group.getInitialSnapshot(), checkers);
         group.addObserver(log);
         PointCatalog catalog = new PointCatalog(MODEL);
@@ -113,6 +113,10 @@ final class SimulatedCluster {
                 .addBreaker("B.TIE", "B.island", "B.tie", OPEN)
                 .addLine("tie", "A.tie", "B.tie")
                 .addLine("L", "A.line", "B.line", "C.line");
+    }
+
+    void addChecker(PromiseChecker checker) {
+        checkers.add(checker);
     }
 
     void runForMs(long durationMs) {

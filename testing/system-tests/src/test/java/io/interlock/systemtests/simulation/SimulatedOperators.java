@@ -106,7 +106,7 @@ final class SimulatedOperators {
                         approval -> {}));
     }
 
-    private void submitRequest(String user, Request request, Consumer<Resource> continuation) {
+    void submitRequest(String user, Request request, Consumer<Resource> continuation) {
         CompletableFuture<Resource> firstReply = new CompletableFuture<>();
         Submission submission = new Submission(user, request);
         observeFuture(firstReply, continuation, error -> {});
@@ -167,14 +167,14 @@ final class SimulatedOperators {
         }));
     }
 
-    private void repeatAction(int maxIntervalMs, Runnable action) {
+    void repeatAction(int maxIntervalMs, Runnable action) {
         scheduleAction(maxIntervalMs, () -> {
             action.run();
             repeatAction(maxIntervalMs, action);
         });
     }
 
-    private void scheduleAction(int maxDelayMs, Runnable action) {
+    void scheduleAction(int maxDelayMs, Runnable action) {
         cluster.world.schedule(random.nextLong(MILLISECONDS.toNanos(maxDelayMs)), () -> {
             if (!isStopped) {
                 action.run();
@@ -182,7 +182,7 @@ final class SimulatedOperators {
         });
     }
 
-    private String createRequestId() {
+    String createRequestId() {
         return "request-" + requestCount++;
     }
 
@@ -190,7 +190,7 @@ final class SimulatedOperators {
         return pickElement(SimulatedReplicaGroup.USERS);
     }
 
-    private <T> T pickElement(List<T> elements) {
+    <T> T pickElement(List<T> elements) {
         return elements.get(random.nextInt(elements.size()));
     }
 }

@@ -1,5 +1,6 @@
 package io.interlock.systemtests.simulation;
 
+import java.util.function.BiConsumer;
 import static io.interlock.replica.ReplicaService.SYSTEM_USER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -44,9 +45,16 @@ final class SimulationRun {
     }
 
     static Summary runSeed(long seed, RuleModes rules, Iec104Field iec104) {
+        return runSeed(seed, rules, iec104, (cluster, operators) -> {});
+    }
+
+    /** {@code furtherLoad} starts before the faults. */
+    static Summary runSeed(
+            long seed, RuleModes rules, Iec104Field iec104, BiConsumer<SimulatedCluster, SimulatedOperators> furtherLoad) {
         SimulatedCluster cluster = new SimulatedCluster(seed, seed % 4 == 0 ? 5 : 3, rules, iec104);
         cluster.field.updateSettings(new ControlMessages.Settings(0, seed % 3 == 0 ? 50 : 5));
         SimulatedOperators operators = new SimulatedOperators(cluster);
+        furtherLoad.accept(cluster, operators);
         FaultInjector faults = new FaultInjector(cluster);
         // Some runs outlast the lifetime of a permit.
         cluster.runForMs(seed % 10 == 1 ? 50_000 : 15_000);
