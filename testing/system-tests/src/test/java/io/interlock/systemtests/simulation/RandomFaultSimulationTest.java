@@ -1,6 +1,5 @@
 package io.interlock.systemtests.simulation;
 
-import java.util.concurrent.atomic.LongAdder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -53,7 +53,9 @@ class RandomFaultSimulationTest {
     /** 72 seeds cover every pair of behaviors once. */
     @Test
     void keepsEveryPromiseWithDeviatingOutstations(@TempDir Path directory) {
-        runSeeds(Integer.getInteger("simulation.seedCount", 72), seed -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS, Iec104Field.createMixed(seed, directory)));
+        runSeeds(
+                Integer.getInteger("simulation.seedCount", 72),
+                seed -> SimulationRun.runSeed(seed, RuleModes.DEFAULTS, Iec104Field.createMixed(seed, directory)));
     }
 
     @Test

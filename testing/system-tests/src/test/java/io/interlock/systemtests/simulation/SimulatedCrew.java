@@ -72,12 +72,21 @@ record SimulatedCrew(SimulatedCluster cluster, SimulatedOperators operators, Run
     /** The approval is late, so that a hold may precede it. A proposal that is left over would block all others. */
     private void proposeRenamedModel() {
         ModelDefinition model = operators.pickElement(List.of(RENAMED_MODEL, SimulatedCluster.MODEL));
-        Request proposal = new Request.ProposeModel(operators.createRequestId(), ModelCodec.encodeModel(model), "renaming");
-        operators.submitRequest("alice", proposal, reply -> operators.scheduleAction(1_500, () -> {
-            String id = ((AdminChange) reply).id();
-            operators.submitRequest("bob", new Request.ApproveChange(operators.createRequestId(), id, null), approval -> {});
-            operators.scheduleAction(500, () -> operators.submitRequest(
-                    "alice", new Request.RejectChange(operators.createRequestId(), id), rejection -> {}));
-        }));
+        Request proposal =
+                new Request.ProposeModel(operators.createRequestId(), ModelCodec.encodeModel(model), "renaming");
+        operators.submitRequest(
+                "alice",
+                proposal,
+                reply -> operators.scheduleAction(1_500, () -> {
+                    String id = ((AdminChange) reply).id();
+                    operators.submitRequest(
+                            "bob", new Request.ApproveChange(operators.createRequestId(), id, null), approval -> {});
+                    operators.scheduleAction(
+                            500,
+                            () -> operators.submitRequest(
+                                    "alice",
+                                    new Request.RejectChange(operators.createRequestId(), id),
+                                    rejection -> {}));
+                }));
     }
 }

@@ -26,7 +26,8 @@ import java.util.stream.Stream;
 final class SimulatedOrders implements PromiseChecker {
     private static final String USER = "bob";
     private static final String BREAKER = "A.SPARE";
-    private static final List<OrderStep> STEPS = Stream.of(Action.CLOSE, Action.OPEN, Action.CLOSE, Action.OPEN, Action.CLOSE)
+    private static final List<OrderStep> STEPS = Stream.of(
+                    Action.CLOSE, Action.OPEN, Action.CLOSE, Action.OPEN, Action.CLOSE)
             .map(action -> new OrderStep(BREAKER, action, false, null))
             .toList();
 
@@ -46,14 +47,25 @@ final class SimulatedOrders implements PromiseChecker {
         cluster.addChecker(this);
         operators.repeatAction(300, this::advanceOrder);
         operators.repeatAction(1_500, () -> cluster.moveDevice(BREAKER, Indication.OPEN));
-        operators.repeatAction(1_500, () -> submitRequest(new Request.ReleaseSwitches(
-                operators.createRequestId(), List.of(BREAKER), operators.pickElement(List.of(false, false, true)), null, "patrol")));
-        operators.repeatAction(10_000, () -> listActiveOrders()
-                .forEach(order -> submitRequest(new OrderRequest.CancelOrder(operators.createRequestId(), order.id(), null))));
+        operators.repeatAction(
+                1_500,
+                () -> submitRequest(new Request.ReleaseSwitches(
+                        operators.createRequestId(),
+                        List.of(BREAKER),
+                        operators.pickElement(List.of(false, false, true)),
+                        null,
+                        "patrol")));
+        operators.repeatAction(
+                10_000,
+                () -> listActiveOrders()
+                        .forEach(order -> submitRequest(
+                                new OrderRequest.CancelOrder(operators.createRequestId(), order.id(), null))));
     }
 
     private List<SwitchingOrder> listActiveOrders() {
-        return cluster.log.getState().getOrders().getOrders().stream().filter(order -> order.state().isActive()).toList();
+        return cluster.log.getState().getOrders().getOrders().stream()
+                .filter(order -> order.state().isActive())
+                .toList();
     }
 
     private void advanceOrder() {

@@ -1,6 +1,5 @@
 package io.interlock.systemtests.simulation;
 
-import java.util.function.BiConsumer;
 import static io.interlock.replica.ReplicaService.SYSTEM_USER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** One seed: load under faults, then a liveness phase in which the healed cluster must do its main job. */
@@ -50,7 +50,10 @@ final class SimulationRun {
 
     /** {@code furtherLoad} starts before the faults. */
     static Summary runSeed(
-            long seed, RuleModes rules, Iec104Field iec104, BiConsumer<SimulatedCluster, SimulatedOperators> furtherLoad) {
+            long seed,
+            RuleModes rules,
+            Iec104Field iec104,
+            BiConsumer<SimulatedCluster, SimulatedOperators> furtherLoad) {
         SimulatedCluster cluster = new SimulatedCluster(seed, seed % 4 == 0 ? 5 : 3, rules, iec104);
         cluster.field.updateSettings(new ControlMessages.Settings(0, seed % 3 == 0 ? 50 : 5));
         SimulatedOperators operators = new SimulatedOperators(cluster);
