@@ -123,7 +123,11 @@ final class ScriptedRecord {
     }
 
     void decideOpen(double time, String outcome, String device, String permitId) {
-        logAndAnswer(time, createDecision(outcome, device, permitId).put("action", "OPEN"));
+        ObjectNode decision = createDecision(outcome, device, permitId).put("action", "OPEN");
+        if (outcome.equals("REFUSED")) {
+            decision.putArray("reasons").addObject().put("code", "BYPASS_REMOVAL");
+        }
+        logAndAnswer(time, decision);
     }
 
     /** Refuses an opening, and returns its only reason. */
