@@ -53,9 +53,13 @@ class EvaluatorPropertyTest {
         NEEDLESS_REFUSAL
     }
 
-    private record Case(Scenario scenario, Oracle oracle, TestCommand command, Verdict verdict) {
+    private record Case(RandomScenario generator, Oracle oracle, TestCommand command, Verdict verdict) {
+        Scenario scenario() {
+            return generator.getScenario();
+        }
+
         GridModel getModel() {
-            return scenario.getModel();
+            return scenario().getModel();
         }
     }
 
@@ -86,6 +90,40 @@ class EvaluatorPropertyTest {
     @Test
     void refusesWithTheCodesOfTheOracleInLargerNetworks() {
         forEachCase(LongStream.range(0, SEED_COUNT / 10), 4, EvaluatorPropertyTest::assertCodesOfOracle);
+    }
+
+    /** Each of these events changes or bypasses a cache of the kernel. */
+    @Test
+    void followsTheOracleThroughDispatchesNewTagsAbortedChecksAndDivergedCopies() {
+        LongAdder abortCount = new LongAdder();
+        LongAdder dispatchCount = new LongAdder();
+        forEachCase(SEED_COUNT / 3, testCase -> {
+            assertCodesOfOracle(testCase);
+            RandomScenario generator = testCase.generator();
+            generator.changeTags();
+            generator.judgeOnDivergedCopy();
+            abortCount.add(generator.abortCheck() ? 1 : 0);
+            dispatchCount.add(dispatchPermit(testCase) ? 1 : 0);
+        });
+        assertThat(List.of(abortCount.sum(), dispatchCount.sum())).allMatch(count -> count >= SEED_COUNT / 5);
+    }
+
+    /** For about every third case, checks an ISSUED permit again, which the oracle does as for a new command. */
+    private static boolean dispatchPermit(Case testCase) {
+        Scenario scenario = testCase.scenario();
+        TestCommand permit = scenario.getOracleState().listOutstanding().stream()
+                .filter(other -> getPhase(testCase, "P-" + other.device()) == Phase.ISSUED)
+                .findFirst()
+                .orElse(null);
+        if (permit == null || scenario.getVersion() % 3 != 0) {
+            return false;
+        }
+        Verdict verdict = scenario.createChecker()
+                .checkCommand(Scenario.toCommand(permit, testCase.getModel()), "P-" + permit.device(), List.of());
+        scenario.getOracleState().removePermit(permit);
+        assertCodesOfOracle(new Case(testCase.generator(), testCase.oracle(), permit, verdict));
+        scenario.addPermit(permit, Phase.DISPATCHED);
+        return true;
     }
 
     @Test
@@ -294,6 +332,7 @@ class EvaluatorPropertyTest {
             assertThat(hasLockedViolation(verdict))
                     .as("%s, expected %s", violations, expected)
                     .isTrue();
+            assertConflictsOfOracle(testCase, verdict);
             return Set.of(Latitude.UNDECIDED_RULE_OMITTED_BESIDE_LOCKED_REASON);
         }
         return assertConflictsOfOracle(testCase, verdict);
@@ -407,7 +446,7 @@ class EvaluatorPropertyTest {
                 TestCommand command = generator.generateCommand();
                 try {
                     Verdict verdict = scenario.checkCommand(command);
-                    check.accept(new Case(scenario, oracle, command, verdict));
+                    check.accept(new Case(generator, oracle, command, verdict));
                     generator.recordOutcome(command, verdict.reasons().isEmpty());
                 } catch (AssertionError | RuntimeException error) {
                     throw new AssertionError(

@@ -1,5 +1,6 @@
 package io.interlock.core.rules.oracle;
 
+import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
@@ -7,6 +8,9 @@ import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.rules.CommandEvaluator;
+import io.interlock.core.rules.ReadingAges;
+import io.interlock.core.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -88,6 +92,10 @@ public final class RandomScenario {
             scenario.setReading(permit.device(), permit.isClose() ? Reading.CLOSED : Reading.OPEN)
                     .removePermit(permit);
         }
+        return selectCommand();
+    }
+
+    private TestCommand selectCommand() {
         Switch device = selectElement(scenario.definition.switches());
         for (int attempt = 0; attempt < 3 && isUncertain(device.id()); attempt++) {
             device = selectElement(scenario.definition.switches());
@@ -104,6 +112,42 @@ public final class RandomScenario {
                     command,
                     selectElement(
                             List.of(Phase.ISSUED, Phase.ISSUED, Phase.DISPATCHED, Phase.DISPATCHED, Phase.OVERDUE)));
+        }
+    }
+
+    /** Adds or removes a hold or portable earth, with some probability. */
+    public void changeTags() {
+        switch (random.nextInt(16)) {
+            case 0, 1 -> scenario.addHold(selectNode());
+            case 2 -> scenario.removeHolds();
+            case 3 -> scenario.togglePortableEarth("n" + random.nextInt(2) * (nodeCount - 1));
+            default -> {}
+        }
+    }
+
+    /** Judges commands on a copy with other readings, which shares its cached proofs with the scenario's state. */
+    public void judgeOnDivergedCopy() {
+        TopologyState copy = scenario.getState().copy();
+        for (int count = 0; count < 3; count++) {
+            Switch device = selectElement(scenario.definition.switches());
+            copy.setReading(
+                    scenario.getModel().getPoints().requireIndex(device.id()),
+                    random.nextBoolean() ? Reading.OPEN : Reading.CLOSED);
+            var unused = new CommandEvaluator(copy, scenario.getModes(), ReadingAges.UNAVAILABLE)
+                    .checkCommand(Scenario.toCommand(selectCommand(), scenario.getModel()));
+        }
+    }
+
+    /** Starts a check that the hard work limit may abort at any step, and returns whether it did. */
+    public boolean abortCheck() {
+        TestCommand command = selectCommand();
+        try {
+            var unused = scenario.getState()
+                    .getWorkMeter()
+                    .runWithin(random.nextInt(1 << random.nextInt(2, 12)), () -> scenario.checkCommand(command));
+            return false;
+        } catch (WorkMeter.LimitExceededException e) {
+            return true;
         }
     }
 

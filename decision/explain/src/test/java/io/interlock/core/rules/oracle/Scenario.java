@@ -142,6 +142,26 @@ public final class Scenario {
         return this;
     }
 
+    void removeHolds() {
+        definition.nodes().forEach(node -> {
+            oracleState.setHold(node.id(), false);
+            int section = model.getNodeSection(model.getNodes().requireIndex(node.id()));
+            if (!state.getHolds(section).isEmpty()) {
+                state.setHolds(section, List.of());
+            }
+        });
+    }
+
+    void togglePortableEarth(String node) {
+        int index = model.getNodes().requireIndex(node);
+        if (state.getPortableEarths(index).isEmpty()) {
+            addPortableEarth(node);
+        } else {
+            oracleState.setPortableEarth(node, false);
+            state.removePortableEarth(index, "T-" + node);
+        }
+    }
+
     public void removePermit(TestCommand command) {
         outstanding.remove(command);
         oracleState.removePermit(command);
