@@ -2,16 +2,22 @@ package io.interlock.core.format;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,14 +43,16 @@ public final class FormatConverter {
     private final boolean isLossAllowed;
     private int replacementCount;
 
+    /** {@code highestLevel} is that of the newest element that the component can be or contain. */
     private record Component(
             Method accessor,
+            int highestLevel,
             @Nullable SinceLevel mark,
             @Nullable Object defaultValue) {
         static Component of(RecordComponent component) {
             Method accessor = component.getAccessor();
             accessor.setAccessible(true);
-            return new Component(accessor, component.getAnnotation(SinceLevel.class), getDefault(component));
+            return new Component(accessor, findHighestLevel(component, new HashSet<>()), component.getAnnotation(SinceLevel.class), getDefault(component));
         }
 
         private static @Nullable Object getDefault(RecordComponent component) {
@@ -57,6 +65,35 @@ public final class FormatConverter {
                     : Map.of(List.class, List.of(), Set.class, Set.of(), Map.class, Map.of())
                             .get(type);
         }
+    }
+
+    private static int findHighestLevel(RecordComponent component, Set<Type> visitedTypes) {
+        return Math.max(getLevel(component), findHighestLevel(component.getGenericType(), visitedTypes));
+    }
+
+    private static int findHighestLevel(Type type, Set<Type> visitedTypes) {
+        if (!visitedTypes.add(type)) {
+            return FormatLevel.OLDEST;
+        }
+        IntStream levels = switch (type) {
+            case ParameterizedType container ->
+                Stream.of(container.getActualTypeArguments()).mapToInt(element -> findHighestLevel(element, visitedTypes));
+            case Class<?> raw when raw.isEnum() -> Stream.of(raw.getFields()).mapToInt(FormatConverter::getLevel);
+            case Class<?> raw when raw.isRecord() ->
+                IntStream.concat(
+                        IntStream.of(getLevel(raw)),
+                        Stream.of(raw.getRecordComponents()).mapToInt(component -> findHighestLevel(component, visitedTypes)));
+            case Class<?> raw when raw.isSealed() ->
+                Stream.of(raw.getPermittedSubclasses()).mapToInt(subtype -> findHighestLevel(subtype, visitedTypes));
+            case Class<?> raw when Modifier.isFinal(raw.getModifiers()) -> IntStream.empty();
+            default -> IntStream.of(FormatLevel.NEWEST);
+        };
+        return levels.max().orElse(FormatLevel.OLDEST);
+    }
+
+    private static int getLevel(AnnotatedElement element) {
+        SinceLevel mark = element.getAnnotation(SinceLevel.class);
+        return mark == null ? FormatLevel.OLDEST : mark.value();
     }
 
     private FormatConverter(int level, boolean isLossAllowed) {
@@ -83,8 +120,7 @@ public final class FormatConverter {
 
     /** Returns whether {@code level} has the subtype {@code type}. */
     public static boolean hasType(Class<?> type, int level) {
-        SinceLevel mark = type.getAnnotation(SinceLevel.class);
-        return mark == null || mark.value() <= level;
+        return getLevel(type) <= level;
     }
 
     private Object convertValue(Object value) {
@@ -150,7 +186,7 @@ public final class FormatConverter {
 
     private @Nullable Object convertComponent(Component component, @Nullable Object value) {
         SinceLevel mark = component.mark();
-        if (value == null || value.equals(component.defaultValue())) {
+        if (value == null || component.highestLevel() <= level || value.equals(component.defaultValue())) {
             return value;
         }
         if (mark == null || mark.value() <= level) {
