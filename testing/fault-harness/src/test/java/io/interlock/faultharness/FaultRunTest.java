@@ -61,7 +61,6 @@ class FaultRunTest {
                 "--replicas=3",
                 "--update-rate=1000",
                 "--command-rate=10",
-                "--leader-timeout-ms=500",
                 "--duration=10",
                 "--skip-expiry"));
         FaultCheckCommand command = new FaultCheckCommand();

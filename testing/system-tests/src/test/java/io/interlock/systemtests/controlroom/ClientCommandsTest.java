@@ -1,7 +1,6 @@
 package io.interlock.systemtests.controlroom;
 
 import static io.interlock.core.testing.Polling.waitUntil;
-import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,8 +52,7 @@ class ClientCommandsTest {
     static void startCluster() throws IOException {
         cluster = TestCluster.start(
                 Files.createDirectory(directory.resolve("cluster")),
-                MODEL,
-                options -> options.withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
+                MODEL);
         cluster.updateField("/settings", "{'travelTimePercent': 1}");
     }
 

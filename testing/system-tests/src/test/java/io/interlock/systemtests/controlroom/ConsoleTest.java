@@ -39,8 +39,7 @@ class ConsoleTest {
                 Json.read(Json.write(tree), ModelDefinition.class),
                 options -> options.withHttps(true)
                         .withIec104Stations(1)
-                        .withScadaProxy(true)
-                        .withLeaderTimeoutMs(TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS));
+                        .withScadaProxy(true));
         cluster.updateField("/settings", "{'travelTimePercent': 1}");
     }
 

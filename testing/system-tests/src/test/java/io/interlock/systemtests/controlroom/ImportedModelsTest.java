@@ -3,7 +3,6 @@ package io.interlock.systemtests.controlroom;
 import static io.interlock.systemtests.controlroom.Plans.createPlan;
 import static io.interlock.systemtests.controlroom.Plans.restoreLine;
 import static io.interlock.systemtests.controlroom.Plans.runPlan;
-import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -63,7 +62,7 @@ class ImportedModelsTest {
         }
         model = Json.read(Json.write(merged), ModelDefinition.class);
         cluster = TestCluster.start(
-                directory, model, options -> options.withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
+                directory, model);
         cluster.updateField("/settings", "{'travelTimePercent': 0}");
     }
 

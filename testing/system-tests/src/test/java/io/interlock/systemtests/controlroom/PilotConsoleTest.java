@@ -27,8 +27,7 @@ class PilotConsoleTest {
                         GridGenerator.generate(20, 1),
                         options -> options.withIec104Stations(1)
                                 .withShadow(true)
-                                .withGateways(1)
-                                .withLeaderTimeoutMs(TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS))) {
+                                .withGateways(1))) {
             browser.signIn(cluster.getUrl("r1"), cluster.getClusterFile().getToken("operator1"));
             browser.setDownloadDirectory(directory);
             cluster.updateField("/devices/" + DISCONNECTOR, "{'position': 'OPEN'}");

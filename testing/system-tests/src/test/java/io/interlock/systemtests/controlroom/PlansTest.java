@@ -3,7 +3,6 @@ package io.interlock.systemtests.controlroom;
 import static io.interlock.systemtests.controlroom.Plans.createPlan;
 import static io.interlock.systemtests.controlroom.Plans.restoreLine;
 import static io.interlock.systemtests.controlroom.Plans.runPlan;
-import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.client.Session;
@@ -36,7 +35,7 @@ class PlansTest {
         try (TestCluster cluster = TestCluster.start(
                         directory,
                         model,
-                        options -> options.withHttps(true).withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
+                        options -> options.withHttps(true));
                 SimulatorClient simulator = new SimulatorClient(cluster.getClusterFile())) {
             cluster.updateField("/settings", "{'travelTimePercent': 0}");
             Session session = cluster.openSession("operator1");

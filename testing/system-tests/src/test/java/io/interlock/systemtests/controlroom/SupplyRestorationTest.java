@@ -1,6 +1,5 @@
 package io.interlock.systemtests.controlroom;
 
-import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.client.Session;
@@ -44,7 +43,7 @@ class SupplyRestorationTest {
         RestorationTrial trial = new RestorationTrial(model, SEED);
         Set<String> restorable = trial.findRestorableLoads();
         try (TestCluster cluster = TestCluster.start(
-                        directory, model, options -> options.withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
+                        directory, model);
                 SimulatorClient simulator = new SimulatorClient(cluster.getClusterFile())) {
             cluster.updateField("/settings", "{'travelTimePercent': 1}");
             Session session = cluster.openSession("operator1");

@@ -23,12 +23,6 @@ import java.util.function.UnaryOperator;
 
 /** A cluster of real processes, with clients and fault injection. */
 public final class TestCluster implements AutoCloseable {
-    /**
-     * For tests that inject no replica fault. The leader timeout must exceed the longest pause of a healthy process
-     * (docs/recovery.md), and concurrent builds and clusters cause longer pauses than the default allows.
-     */
-    public static final int BUSY_HOST_LEADER_TIMEOUT_MS = 500;
-
     private static final long CLIENT_TIMEOUT_MS = 60_000;
 
     private final LocalCluster cluster;

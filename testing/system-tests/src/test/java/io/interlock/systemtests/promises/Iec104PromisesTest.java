@@ -2,7 +2,6 @@ package io.interlock.systemtests.promises;
 
 import static io.interlock.core.model.Action.CLOSE;
 import static io.interlock.core.model.Action.OPEN;
-import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
 import static io.interlock.systemtests.promises.Commands.assertOutcome;
 import static io.interlock.systemtests.promises.Commands.assertRefused;
 import static io.interlock.systemtests.promises.Commands.obtainPermit;
@@ -44,7 +43,7 @@ class Iec104PromisesTest {
         cluster = TestCluster.start(
                 directory,
                 PromiseGrid.buildModel(),
-                options -> options.withIec104Stations(3).withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
+                options -> options.withIec104Stations(3));
     }
 
     @AfterAll

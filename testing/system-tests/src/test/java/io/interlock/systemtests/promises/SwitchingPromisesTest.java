@@ -2,7 +2,6 @@ package io.interlock.systemtests.promises;
 
 import static io.interlock.core.model.Action.CLOSE;
 import static io.interlock.core.model.Action.OPEN;
-import static io.interlock.systemtests.harness.TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS;
 import static io.interlock.systemtests.promises.Commands.assertOutcome;
 import static io.interlock.systemtests.promises.Commands.assertRefused;
 import static io.interlock.systemtests.promises.Commands.obtainPermit;
@@ -45,7 +44,7 @@ class SwitchingPromisesTest {
                 directory,
                 PromiseGrid.buildModel(),
                 options ->
-                        options.withManualField(true).withHttps(true).withLeaderTimeoutMs(BUSY_HOST_LEADER_TIMEOUT_MS));
+                        options.withManualField(true).withHttps(true));
     }
 
     @AfterAll

@@ -64,8 +64,7 @@ class ProxyInteroperabilityTest implements ConnectionEventListener {
                     directory,
                     model,
                     options -> options.withIec104Configuration(file)
-                            .withScadaProxy(true)
-                            .withLeaderTimeoutMs(TestCluster.BUSY_HOST_LEADER_TIMEOUT_MS))) {
+                            .withScadaProxy(true))) {
                 var files = cluster.getClusterFile().stationCertificates().get("A");
                 var outstation = new SingleMasterOutstation(
                         loop,
