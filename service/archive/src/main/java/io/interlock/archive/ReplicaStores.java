@@ -23,6 +23,8 @@ public final class ReplicaStores {
     /** Checksums are verified far faster than hashes. */
     private static final long FOREGROUND_FILE_BYTES = 512 << 20;
 
+    private static final long MIN_FOREGROUND_ENTRY_BYTES = 1 << 20;
+
     /** If {@code verification} fails, the replica must stop, and its next start replaces {@code archive}. */
     public record OpenedArchive(Archive archive, CompletableFuture<Void> verification) {}
 
@@ -34,7 +36,10 @@ public final class ReplicaStores {
      * reports any other damage to the read that meets it.
      */
     public static OpenedArchive openArchive(Path dataDirectory) {
-        return openArchive(dataDirectory, RocksDbStore.MAX_UNFLUSHED_BYTES);
+        return openArchive(
+                dataDirectory,
+                RocksDbStore.measureUnflushedBytes(dataDirectory.resolve(Archive.DIRECTORY_NAME))
+                        + MIN_FOREGROUND_ENTRY_BYTES);
     }
 
     static OpenedArchive openArchive(Path dataDirectory, long foregroundEntryBytes) {

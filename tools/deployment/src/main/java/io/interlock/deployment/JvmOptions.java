@@ -37,8 +37,12 @@ final class JvmOptions {
             -XX:Tier4CompileThreshold=3000
             """;
 
-    /** With the default limits, the optimizing compiler occupies a core for the first minutes of a storm. */
-    private static final String INLINING_OPTIONS = """
+    /**
+     * With the default inlining limits, the optimizing compiler occupies a core for the first minutes of a storm. Its
+     * threads exist from the start, so that {@link CompilerPriority} finds them all.
+     */
+    private static final String COMPILER_OPTIONS = """
+            -XX:-UseDynamicNumberOfCompilerThreads
             -XX:InlineSmallCode=500
             -XX:FreqInlineSize=70
             -XX:MaxRecursiveInlineLevel=0
@@ -87,7 +91,7 @@ final class JvmOptions {
                 configurationFile,
                 COLLECTOR_OPTIONS
                         + EARLY_COMPILATION_OPTIONS
-                        + INLINING_OPTIONS
+                        + COMPILER_OPTIONS
                         + selectCompilerOptions(deployment)
                         + TRIM_OPTION
                         + formatHeapOptions(youngGenerationMb, heapMb)
@@ -100,7 +104,7 @@ final class JvmOptions {
         writeOptions(
                 configurationFile,
                 COLLECTOR_OPTIONS
-                        + INLINING_OPTIONS
+                        + COMPILER_OPTIONS
                         + selectCompilerOptions(deployment)
                         + formatHeapOptions(heapMb / 6, heapMb)
                         + "-Xms%dm\n".formatted(heapMb / 2));

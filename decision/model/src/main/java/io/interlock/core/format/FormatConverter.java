@@ -52,7 +52,11 @@ public final class FormatConverter {
         static Component of(RecordComponent component) {
             Method accessor = component.getAccessor();
             accessor.setAccessible(true);
-            return new Component(accessor, findHighestLevel(component, new HashSet<>()), component.getAnnotation(SinceLevel.class), getDefault(component));
+            return new Component(
+                    accessor,
+                    findHighestLevel(component, new HashSet<>()),
+                    component.getAnnotation(SinceLevel.class),
+                    getDefault(component));
         }
 
         private static @Nullable Object getDefault(RecordComponent component) {
@@ -77,13 +81,17 @@ public final class FormatConverter {
         }
         IntStream levels = switch (type) {
             case ParameterizedType container ->
-                Stream.of(container.getActualTypeArguments()).mapToInt(element -> findHighestLevel(element, visitedTypes));
+                Stream.of(container.getActualTypeArguments())
+                        .mapToInt(element -> findHighestLevel(element, visitedTypes));
             case Class<?> raw when raw.isEnum() -> Stream.of(raw.getFields()).mapToInt(FormatConverter::getLevel);
-            case Class<?> raw when raw.isRecord() ->
+            case Class<?> raw
+            when raw.isRecord() ->
                 IntStream.concat(
                         IntStream.of(getLevel(raw)),
-                        Stream.of(raw.getRecordComponents()).mapToInt(component -> findHighestLevel(component, visitedTypes)));
-            case Class<?> raw when raw.isSealed() ->
+                        Stream.of(raw.getRecordComponents())
+                                .mapToInt(component -> findHighestLevel(component, visitedTypes)));
+            case Class<?> raw
+            when raw.isSealed() ->
                 Stream.of(raw.getPermittedSubclasses()).mapToInt(subtype -> findHighestLevel(subtype, visitedTypes));
             case Class<?> raw when Modifier.isFinal(raw.getModifiers()) -> IntStream.empty();
             default -> IntStream.of(FormatLevel.NEWEST);

@@ -11,29 +11,43 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 
 /** Unpacks and loads the native library of RocksDB, once in each process. */
-final class RocksDbLibrary {
+public final class RocksDbLibrary {
     private static boolean isLoaded;
 
     private RocksDbLibrary() {}
 
+    /** Saves the first store 0.2 s. A failure recurs in {@link #loadLibrary}, which handles it. */
+    public static void startLoading() {
+        Thread.ofPlatform()
+                .name("start-up")
+                .daemon()
+                .start(() -> tryLoading(getTemporaryDirectory(), new ArrayList<>()));
+    }
+
     /** Uses the temporary directory or, since hardened hosts mount that with noexec, the parent of {@code storeDirectory}. */
-    static synchronized void loadLibrary(Path storeDirectory) {
+    static void loadLibrary(Path storeDirectory) {
         List<String> errors = new ArrayList<>();
-        for (Path parent : List.of(
-                Path.of(System.getProperty("java.io.tmpdir")),
-                storeDirectory.toAbsolutePath().resolveSibling(""))) {
-            try {
-                if (!isLoaded) {
-                    loadFromDirectory(Files.createTempDirectory(Files.createDirectories(parent), "interlock-rocksdb"));
-                }
-                return;
-            } catch (IOException | UnsatisfiedLinkError e) {
-                errors.add(e.toString());
-            }
+        if (!tryLoading(getTemporaryDirectory(), errors)
+                && !tryLoading(storeDirectory.toAbsolutePath().resolveSibling(""), errors)) {
+            throw new InvalidInputException(
+                    "cannot load the RocksDB library; set -Djava.io.tmpdir to a writable directory that is not mounted with noexec: "
+                            + errors);
         }
-        throw new InvalidInputException(
-                "cannot load the RocksDB library; set -Djava.io.tmpdir to a writable directory that is not mounted with noexec: "
-                        + errors);
+    }
+
+    private static Path getTemporaryDirectory() {
+        return Path.of(System.getProperty("java.io.tmpdir"));
+    }
+
+    private static synchronized boolean tryLoading(Path parent, List<String> errors) {
+        try {
+            if (!isLoaded) {
+                loadFromDirectory(Files.createTempDirectory(Files.createDirectories(parent), "interlock-rocksdb"));
+            }
+        } catch (IOException | UnsatisfiedLinkError e) {
+            errors.add(e.toString());
+        }
+        return isLoaded;
     }
 
     /** RocksDB deletes its unpacked library only on a normal exit, so each crash would leave a copy behind. */

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -131,6 +132,14 @@ public final class RocksDbStore implements KeyValueStore {
         }
         RocksDbLibrary.loadLibrary(directory);
         return new RocksDbStore(directory, false, access);
+    }
+
+    /** Returns the size of the write-ahead logs of the closed store in {@code directory}, which hold its unflushed rows. */
+    public static long measureUnflushedBytes(Path directory) {
+        File[] logFiles = directory.toFile().listFiles((parent, name) -> name.endsWith(".log"));
+        return logFiles == null
+                ? 0
+                : Arrays.stream(logFiles).mapToLong(File::length).sum();
     }
 
     /** Opens the content as of this call. Another process may keep writing to {@code directory}. */

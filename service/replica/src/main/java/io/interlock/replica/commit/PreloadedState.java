@@ -1,5 +1,7 @@
 package io.interlock.replica.commit;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.interlock.core.api.EncodedModel;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.protocol.codec.BinaryCodec;
@@ -16,15 +18,31 @@ public final class PreloadedState {
 
     private record Result(ReplicaSnapshot snapshot, InterlockState state) {}
 
+    /** The part of a {@code StateSnapshot} that leads to its model. */
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    private record PartialState(PartialNetwork network) {}
+
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    private record PartialNetwork(EncodedModel model) {}
+
     /** Ignores a failure, which recurs and is reported when the snapshot is installed. */
     public synchronized void startLoading(
             Supplier<byte @Nullable []> snapshotReader, ModelCache models, Executor executor) {
         result = CompletableFuture.supplyAsync(
                         () -> Optional.ofNullable(snapshotReader.get())
                                 .map(bytes -> BinaryCodec.decode(bytes, ReplicaSnapshot.class))
-                                .map(snapshot -> new Result(snapshot, snapshot.restoreState(models))),
+                                .map(snapshot -> restoreState(snapshot, models, executor)),
                         executor)
                 .exceptionally(error -> Optional.empty());
+    }
+
+    /** Compiles the model while the rest of the state is decoded. In a cold JVM each takes about 0.5 s. */
+    private static Result restoreState(ReplicaSnapshot snapshot, ModelCache models, Executor executor) {
+        EncodedModel model = BinaryCodec.decode(snapshot.state(), PartialState.class)
+                .network()
+                .model();
+        var unused = CompletableFuture.runAsync(() -> models.prepareModel(model), executor);
+        return new Result(snapshot, snapshot.restoreState(models));
     }
 
     /** Waits for the state, and returns it if it is that of {@code snapshot}. It is mutable, so only one call gets it. */

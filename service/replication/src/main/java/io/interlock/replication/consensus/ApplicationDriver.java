@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +34,16 @@ final class ApplicationDriver {
 
     private static final long ENTRY_BYTES_PER_SNAPSHOT_BYTE = 8;
 
+    /** A slowly growing log gets a snapshot after fewer bytes, as long as snapshots average at most 200 KB/s. */
+    private static final long MIN_EARLY_SNAPSHOT_INTERVAL_BYTES = 2 << 20;
+
+    private static final long EARLY_INTERVAL_NS_PER_SNAPSHOT_BYTE = 5_000;
+
     /** A long replay yields the loop after this many entries, so that its timers and sockets stay alive. */
     private static final int MAX_ENTRIES_PER_TASK = 64;
 
     private final Executor loop;
+    private final LongSupplier clockNs;
     private final LogListener listener;
     private final FailureHandler failures;
     private final BiConsumer<Snapshot, Runnable> snapshotSaver;
@@ -50,6 +57,7 @@ final class ApplicationDriver {
 
     private long bytesSinceSnapshot;
     private long snapshotSizeBytes;
+    private long snapshotTimeNs;
     private boolean isYielding;
     private boolean isSnapshotDue;
     private boolean isTakingSnapshot;
@@ -60,10 +68,12 @@ final class ApplicationDriver {
     /** Creates a driver. {@code snapshotSaver} stores a snapshot and then runs the callback, on any thread. */
     ApplicationDriver(
             Executor loop,
+            LongSupplier clockNs,
             LogListener listener,
             FailureHandler failures,
             BiConsumer<Snapshot, Runnable> snapshotSaver) {
         this.loop = task -> loop.execute(() -> failures.runGuarded("the application failed", task));
+        this.clockNs = clockNs;
         this.listener = listener;
         this.failures = failures;
         this.snapshotSaver = snapshotSaver;
@@ -95,6 +105,7 @@ final class ApplicationDriver {
         enqueueStep(() -> {
             byte[] state = snapshot.applicationState();
             isInstalling = true;
+            snapshotTimeNs = clockNs.getAsLong();
             bytesSinceSnapshot = 0;
             snapshotSizeBytes = state == null ? 0 : state.length;
             CompletableFuture<Void> installation = state == null
@@ -168,15 +179,20 @@ final class ApplicationDriver {
         }
         setApplied(entry.index(), entry.term(), committed.cluster());
         bytesSinceSnapshot += entry.estimateBytes();
-        isSnapshotDue |= committed.isSnapshotDue()
-                || listener.isSnapshotRequested()
-                || bytesSinceSnapshot
-                        >= Math.max(MIN_SNAPSHOT_INTERVAL_BYTES, ENTRY_BYTES_PER_SNAPSHOT_BYTE * snapshotSizeBytes);
+        isSnapshotDue |= committed.isSnapshotDue() || listener.isSnapshotRequested() || hasSnapshotIntervalEnded();
         takeSnapshotIfDue();
         if (entry.term() == unannouncedLeaderTerm) {
             unannouncedLeaderTerm = 0;
             listener.onLeaderReady(entry.term());
         }
+    }
+
+    private boolean hasSnapshotIntervalEnded() {
+        return bytesSinceSnapshot
+                        >= Math.max(MIN_SNAPSHOT_INTERVAL_BYTES, ENTRY_BYTES_PER_SNAPSHOT_BYTE * snapshotSizeBytes)
+                || (bytesSinceSnapshot >= MIN_EARLY_SNAPSHOT_INTERVAL_BYTES
+                        && clockNs.getAsLong() - snapshotTimeNs
+                                >= EARLY_INTERVAL_NS_PER_SNAPSHOT_BYTE * snapshotSizeBytes);
     }
 
     private void applyFragment(Entry entry, Operation.Data data) {
@@ -210,6 +226,7 @@ final class ApplicationDriver {
         }
         isSnapshotDue = false;
         isTakingSnapshot = true;
+        snapshotTimeNs = clockNs.getAsLong();
         bytesSinceSnapshot = 0;
         Snapshot header = new Snapshot(appliedIndex, appliedTerm, appliedCluster, partialEntry.joinChunks(), null);
         runAfter(listener.takeSnapshot(header.index()), "cannot take a snapshot at index " + header.index(), state -> {

@@ -110,7 +110,8 @@ final class ConsensusNode implements PeerListener {
                 stored.getSnapshot().index(),
                 this::submitEvent,
                 task -> StorageTask.submit(environment.backgroundExecutor(), storageFailureHandler, task));
-        application = new ApplicationDriver(environment.applicationLoop(), listener, failures, snapshots::saveSnapshot);
+        application = new ApplicationDriver(
+                environment.applicationLoop(), loop::getMonotonicTimeNs, listener, failures, snapshots::saveSnapshot);
         statusReporter = new StatusReporter(raft, durableLog, network, quorums, application, snapshots);
         status = statusReporter.createStatus(null);
     }

@@ -50,9 +50,7 @@ class ClientCommandsTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.start(
-                Files.createDirectory(directory.resolve("cluster")),
-                MODEL);
+        cluster = TestCluster.start(Files.createDirectory(directory.resolve("cluster")), MODEL);
         cluster.updateField("/settings", "{'travelTimePercent': 1}");
     }
 

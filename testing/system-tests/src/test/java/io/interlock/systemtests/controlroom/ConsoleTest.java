@@ -37,9 +37,7 @@ class ConsoleTest {
         cluster = TestCluster.start(
                 directory,
                 Json.read(Json.write(tree), ModelDefinition.class),
-                options -> options.withHttps(true)
-                        .withIec104Stations(1)
-                        .withScadaProxy(true));
+                options -> options.withHttps(true).withIec104Stations(1).withScadaProxy(true));
         cluster.updateField("/settings", "{'travelTimePercent': 1}");
     }
 

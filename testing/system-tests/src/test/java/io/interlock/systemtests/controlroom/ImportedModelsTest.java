@@ -61,8 +61,7 @@ class ImportedModelsTest {
                     element -> merged.withArrayProperty(list).add(prefixIds((ObjectNode) element, name + "/"))));
         }
         model = Json.read(Json.write(merged), ModelDefinition.class);
-        cluster = TestCluster.start(
-                directory, model);
+        cluster = TestCluster.start(directory, model);
         cluster.updateField("/settings", "{'travelTimePercent': 0}");
     }
 

@@ -25,9 +25,8 @@ class PilotConsoleTest {
                 TestCluster cluster = TestCluster.start(
                         directory,
                         GridGenerator.generate(20, 1),
-                        options -> options.withIec104Stations(1)
-                                .withShadow(true)
-                                .withGateways(1))) {
+                        options ->
+                                options.withIec104Stations(1).withShadow(true).withGateways(1))) {
             browser.signIn(cluster.getUrl("r1"), cluster.getClusterFile().getToken("operator1"));
             browser.setDownloadDirectory(directory);
             cluster.updateField("/devices/" + DISCONNECTOR, "{'position': 'OPEN'}");

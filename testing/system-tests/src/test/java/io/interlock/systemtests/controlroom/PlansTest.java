@@ -32,10 +32,7 @@ class PlansTest {
         ModelDefinition model = GridGenerator.generate(150, 1);
         List<ModelDefinition.Branch> lines = new ArrayList<>(model.lines());
         Collections.shuffle(lines, new Random(1));
-        try (TestCluster cluster = TestCluster.start(
-                        directory,
-                        model,
-                        options -> options.withHttps(true));
+        try (TestCluster cluster = TestCluster.start(directory, model, options -> options.withHttps(true));
                 SimulatorClient simulator = new SimulatorClient(cluster.getClusterFile())) {
             cluster.updateField("/settings", "{'travelTimePercent': 0}");
             Session session = cluster.openSession("operator1");

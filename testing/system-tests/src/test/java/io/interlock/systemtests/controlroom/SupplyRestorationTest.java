@@ -42,8 +42,7 @@ class SupplyRestorationTest {
         ModelDefinition model = GridGenerator.generate(Integer.getInteger("restoration.stations", 40), SEED);
         RestorationTrial trial = new RestorationTrial(model, SEED);
         Set<String> restorable = trial.findRestorableLoads();
-        try (TestCluster cluster = TestCluster.start(
-                        directory, model);
+        try (TestCluster cluster = TestCluster.start(directory, model);
                 SimulatorClient simulator = new SimulatorClient(cluster.getClusterFile())) {
             cluster.updateField("/settings", "{'travelTimePercent': 1}");
             Session session = cluster.openSession("operator1");

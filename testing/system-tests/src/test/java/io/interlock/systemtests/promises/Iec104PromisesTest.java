@@ -40,10 +40,7 @@ class Iec104PromisesTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
-        cluster = TestCluster.start(
-                directory,
-                PromiseGrid.buildModel(),
-                options -> options.withIec104Stations(3));
+        cluster = TestCluster.start(directory, PromiseGrid.buildModel(), options -> options.withIec104Stations(3));
     }
 
     @AfterAll

@@ -43,8 +43,7 @@ class SwitchingPromisesTest {
         cluster = TestCluster.start(
                 directory,
                 PromiseGrid.buildModel(),
-                options ->
-                        options.withManualField(true).withHttps(true));
+                options -> options.withManualField(true).withHttps(true));
     }
 
     @AfterAll

@@ -63,8 +63,7 @@ class ProxyInteroperabilityTest implements ConnectionEventListener {
             try (TestCluster cluster = TestCluster.start(
                     directory,
                     model,
-                    options -> options.withIec104Configuration(file)
-                            .withScadaProxy(true))) {
+                    options -> options.withIec104Configuration(file).withScadaProxy(true))) {
                 var files = cluster.getClusterFile().stationCertificates().get("A");
                 var outstation = new SingleMasterOutstation(
                         loop,

@@ -3,6 +3,7 @@ package io.interlock.cli.service;
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.deployment.AotCache;
+import io.interlock.deployment.CompilerPriority;
 import io.interlock.gateway.GatewayConfiguration;
 import io.interlock.gateway.GatewayProcess;
 import io.interlock.protocol.codec.Json;
@@ -19,6 +20,7 @@ public final class GatewayCommand implements Subcommand {
 
     @Override
     public Integer call() throws InterruptedException {
+        CompilerPriority.lowerInBackground();
         try (GatewayProcess unused = GatewayProcess.start(Json.read(configurationFile, GatewayConfiguration.class))) {
             AotCache.findConfigured().ifPresent(AotCache::createInBackground);
             Thread.currentThread().join();

@@ -1,14 +1,10 @@
 package io.interlock.cli.service;
 
 import com.google.auto.service.AutoService;
+import io.interlock.cli.ReplicaRunner;
 import io.interlock.cli.Subcommand;
-import io.interlock.deployment.AotCache;
-import io.interlock.protocol.codec.Json;
-import io.interlock.server.process.ReplicaConfiguration;
-import io.interlock.server.process.ReplicaProcess;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /** Runs a replica until the process is terminated or the replica fails. */
@@ -20,10 +16,6 @@ public final class ReplicaCommand implements Subcommand {
 
     @Override
     public Integer call() {
-        ReplicaProcess process = ReplicaProcess.start(Json.read(configurationFile, ReplicaConfiguration.class));
-        Runtime.getRuntime().addShutdownHook(new Thread(process::close, "shutdown"));
-        AotCache.findConfigured().ifPresent(AotCache::createInBackground);
-        System.err.println("error: " + process.awaitFatalError());
-        return ExitCode.SOFTWARE;
+        return ReplicaRunner.runReplica(configurationFile);
     }
 }
