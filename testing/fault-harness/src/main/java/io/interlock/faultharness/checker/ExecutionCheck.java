@@ -24,6 +24,10 @@ record ExecutionCheck(RunHistory run, Report report) {
     private static final long PROXY_DELIVERY_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long IEC_104_SELECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
+/** No select can time out at a station that operates on the first frame. Only its check of the time tag bounds a delay. */
+private static final long IEC_104_TIME_TAG_TOLERANCE_NS = TimeUnit.SECONDS.toNanos(5);
+
+
     void checkMovements() {
         Map<Grid.Point, List<TimedDecision>> unusedDispatches = run.clients().getTimedDecisions().stream()
                 .filter(timed -> timed.decision().isDispatched())
@@ -61,10 +65,11 @@ record ExecutionCheck(RunHistory run, Report report) {
     }
 
     /** IEC 104 carries no permit id, so there any dispatch of the same command matches. */
-    private static boolean explainsMovement(TimedDecision dispatch, FieldHistory.Movement movement) {
+    private boolean explainsMovement(TimedDecision dispatch, FieldHistory.Movement movement) {
         Decision decision = dispatch.decision();
         boolean isIec104 = movement.operationId().startsWith(IEC_104_ID_PREFIX);
-        long deadlineNs = dispatch.latestNs() + MAX_DELIVERY_NS + (isIec104 ? IEC_104_SELECT_TIMEOUT_NS : 0);
+        long stationDelayNs = run.field().operatesOnFirstFrame(movement.device().station()) ? IEC_104_TIME_TAG_TOLERANCE_NS : IEC_104_SELECT_TIMEOUT_NS;
+long deadlineNs = dispatch.latestNs() + MAX_DELIVERY_NS + (isIec104 ? stationDelayNs : 0);
         return (isIec104 || decision.permitId().equals(movement.operationId()))
                 && decision.isClose() == movement.isClose()
                 && dispatch.earliestNs() < movement.acceptedNs()
@@ -72,9 +77,9 @@ record ExecutionCheck(RunHistory run, Report report) {
     }
 
     /** The delivery window of a SCADA's execute starts at the proxy, for an opening too. */
-    private static boolean explainsMovement(ScadaCommand execute, FieldHistory.Movement movement) {
-        return !execute.hasNegativeConfirmation()
-                && movement.acceptedNs() <= execute.sendNs() + PROXY_DELIVERY_NS + IEC_104_SELECT_TIMEOUT_NS;
+    private boolean explainsMovement(ScadaCommand execute, FieldHistory.Movement movement) {
+        long maxDelayNs = run.field().operatesOnFirstFrame(movement.device().station()) ? IEC_104_TIME_TAG_TOLERANCE_NS : PROXY_DELIVERY_NS + IEC_104_SELECT_TIMEOUT_NS;
+return !execute.hasNegativeConfirmation() && movement.acceptedNs() <= execute.sendNs() + maxDelayNs;
     }
 
     /** Judges the state without the trips that the dispatch could not know, and returns whether those made it unsafe. */

@@ -47,6 +47,7 @@ final class FieldHistory {
     private final Map<String, Long> endTimesNs = new HashMap<>();
     private final Set<String> hiddenTravelStations;
     private final Set<String> slowInterrogationStations;
+private final Set<String> singleFrameStations = new HashSet<>();
     private final Set<String> startingDevices = new HashSet<>();
     private final List<JsonNode> starts = new ArrayList<>();
     private final List<JsonNode> accidents = new ArrayList<>();
@@ -56,7 +57,9 @@ final class FieldHistory {
         this.grid = grid;
         this.proofs = proofs;
         hiddenTravelStations = readStations(directory, Set.of("HIDDEN_TRAVEL"));
-        slowInterrogationStations = readStations(directory, Set.of("SLOW_LINK", "UNLISTED_POINTS"));
+        singleFrameStations.addAll(readStations(directory, Set.of("OPERATE_ON_SELECT")));
+singleFrameStations.addAll(readStations(directory, Set.of("DIRECT_EXECUTE")));
+slowInterrogationStations = readStations(directory, Set.of("SLOW_LINK", "UNLISTED_POINTS"));
         grid.listPoints().forEach(point -> samplesByPoint.add(new TreeMap<>()));
         grid.listPoints().forEach(point -> tripTimesByPoint.add(new TreeSet<>()));
         RecordDirectory.listJsonLinesFiles(directory).forEach(file -> JsonFiles.readLines(file, this::addEvent));
@@ -217,7 +220,12 @@ final class FieldHistory {
                         timeNs <= endNs && getSample(point, timeNs).getValue().isOn() == isClosed);
     }
 
-    /** Returns the stations whose line needs 7 s for a general interrogation, during which they are stale. */
+    /** Returns whether the first frame of a command starts the drive at {@code station}. */
+boolean operatesOnFirstFrame(String station) {
+return singleFrameStations.contains(station);
+}
+
+/** Returns the stations whose line needs 7 s for a general interrogation, during which they are stale. */
     Set<String> getSlowInterrogationStations() {
         return slowInterrogationStations;
     }

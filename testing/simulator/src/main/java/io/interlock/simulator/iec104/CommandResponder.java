@@ -137,7 +137,8 @@ final class CommandResponder {
 
     private void answerSelect(Selection requested, Asdu request) {
         if (behaviors.contains(OutstationBehavior.IGNORED_SELECTS) && ++selectCount % IGNORED_SELECT_PERIOD == 0) {
-            return;
+station.recordEvent(new FieldEvent.CommandReceived(station.getId(), requested.connection().getGatewayId(), "select-" + selectCount, requested.point().point(), requested.hasState(true), "IGNORED"));
+return;
         }
         boolean isAccepted = selection == null
                 && isValid(requested, request)
