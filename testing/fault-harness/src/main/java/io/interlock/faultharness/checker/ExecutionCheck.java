@@ -24,9 +24,8 @@ record ExecutionCheck(RunHistory run, Report report) {
     private static final long PROXY_DELIVERY_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long IEC_104_SELECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
-/** No select can time out at a station that operates on the first frame. Only its check of the time tag bounds a delay. */
-private static final long IEC_104_TIME_TAG_TOLERANCE_NS = TimeUnit.SECONDS.toNanos(5);
-
+    /** No select can time out at a station that operates on the first frame. Only its check of the time tag bounds a delay. */
+    private static final long IEC_104_TIME_TAG_TOLERANCE_NS = TimeUnit.SECONDS.toNanos(5);
 
     void checkMovements() {
         Map<Grid.Point, List<TimedDecision>> unusedDispatches = run.clients().getTimedDecisions().stream()
@@ -68,8 +67,10 @@ private static final long IEC_104_TIME_TAG_TOLERANCE_NS = TimeUnit.SECONDS.toNan
     private boolean explainsMovement(TimedDecision dispatch, FieldHistory.Movement movement) {
         Decision decision = dispatch.decision();
         boolean isIec104 = movement.operationId().startsWith(IEC_104_ID_PREFIX);
-        long stationDelayNs = run.field().operatesOnFirstFrame(movement.device().station()) ? IEC_104_TIME_TAG_TOLERANCE_NS : IEC_104_SELECT_TIMEOUT_NS;
-long deadlineNs = dispatch.latestNs() + MAX_DELIVERY_NS + (isIec104 ? stationDelayNs : 0);
+        long stationDelayNs = run.field().operatesOnFirstFrame(movement.device().station())
+                ? IEC_104_TIME_TAG_TOLERANCE_NS
+                : IEC_104_SELECT_TIMEOUT_NS;
+        long deadlineNs = dispatch.latestNs() + MAX_DELIVERY_NS + (isIec104 ? stationDelayNs : 0);
         return (isIec104 || decision.permitId().equals(movement.operationId()))
                 && decision.isClose() == movement.isClose()
                 && dispatch.earliestNs() < movement.acceptedNs()
@@ -78,8 +79,10 @@ long deadlineNs = dispatch.latestNs() + MAX_DELIVERY_NS + (isIec104 ? stationDel
 
     /** The delivery window of a SCADA's execute starts at the proxy, for an opening too. */
     private boolean explainsMovement(ScadaCommand execute, FieldHistory.Movement movement) {
-        long maxDelayNs = run.field().operatesOnFirstFrame(movement.device().station()) ? IEC_104_TIME_TAG_TOLERANCE_NS : PROXY_DELIVERY_NS + IEC_104_SELECT_TIMEOUT_NS;
-return !execute.hasNegativeConfirmation() && movement.acceptedNs() <= execute.sendNs() + maxDelayNs;
+        long maxDelayNs = run.field().operatesOnFirstFrame(movement.device().station())
+                ? IEC_104_TIME_TAG_TOLERANCE_NS
+                : PROXY_DELIVERY_NS + IEC_104_SELECT_TIMEOUT_NS;
+        return !execute.hasNegativeConfirmation() && movement.acceptedNs() <= execute.sendNs() + maxDelayNs;
     }
 
     /** Judges the state without the trips that the dispatch could not know, and returns whether those made it unsafe. */

@@ -47,7 +47,7 @@ final class FieldHistory {
     private final Map<String, Long> endTimesNs = new HashMap<>();
     private final Set<String> hiddenTravelStations;
     private final Set<String> slowInterrogationStations;
-private final Set<String> singleFrameStations = new HashSet<>();
+    private final Set<String> singleFrameStations = new HashSet<>();
     private final Set<String> startingDevices = new HashSet<>();
     private final List<JsonNode> starts = new ArrayList<>();
     private final List<JsonNode> accidents = new ArrayList<>();
@@ -58,8 +58,8 @@ private final Set<String> singleFrameStations = new HashSet<>();
         this.proofs = proofs;
         hiddenTravelStations = readStations(directory, Set.of("HIDDEN_TRAVEL"));
         singleFrameStations.addAll(readStations(directory, Set.of("OPERATE_ON_SELECT")));
-singleFrameStations.addAll(readStations(directory, Set.of("DIRECT_EXECUTE")));
-slowInterrogationStations = readStations(directory, Set.of("SLOW_LINK", "UNLISTED_POINTS"));
+        singleFrameStations.addAll(readStations(directory, Set.of("DIRECT_EXECUTE")));
+        slowInterrogationStations = readStations(directory, Set.of("SLOW_LINK", "UNLISTED_POINTS"));
         grid.listPoints().forEach(point -> samplesByPoint.add(new TreeMap<>()));
         grid.listPoints().forEach(point -> tripTimesByPoint.add(new TreeSet<>()));
         RecordDirectory.listJsonLinesFiles(directory).forEach(file -> JsonFiles.readLines(file, this::addEvent));
@@ -221,11 +221,11 @@ slowInterrogationStations = readStations(directory, Set.of("SLOW_LINK", "UNLISTE
     }
 
     /** Returns whether the first frame of a command starts the drive at {@code station}. */
-boolean operatesOnFirstFrame(String station) {
-return singleFrameStations.contains(station);
-}
+    boolean operatesOnFirstFrame(String station) {
+        return singleFrameStations.contains(station);
+    }
 
-/** Returns the stations whose line needs 7 s for a general interrogation, during which they are stale. */
+    /** Returns the stations whose line needs 7 s for a general interrogation, during which they are stale. */
     Set<String> getSlowInterrogationStations() {
         return slowInterrogationStations;
     }

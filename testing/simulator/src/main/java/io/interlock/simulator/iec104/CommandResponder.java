@@ -137,8 +137,14 @@ final class CommandResponder {
 
     private void answerSelect(Selection requested, Asdu request) {
         if (behaviors.contains(OutstationBehavior.IGNORED_SELECTS) && ++selectCount % IGNORED_SELECT_PERIOD == 0) {
-station.recordEvent(new FieldEvent.CommandReceived(station.getId(), requested.connection().getGatewayId(), "select-" + selectCount, requested.point().point(), requested.hasState(true), "IGNORED"));
-return;
+            station.recordEvent(new FieldEvent.CommandReceived(
+                    station.getId(),
+                    requested.connection().getGatewayId(),
+                    "select-" + selectCount,
+                    requested.point().point(),
+                    requested.hasState(true),
+                    "IGNORED"));
+            return;
         }
         boolean isAccepted = selection == null
                 && isValid(requested, request)

@@ -14,44 +14,30 @@ import io.interlock.systemtests.harness.Cli;
 import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.Programs;
 import io.interlock.systemtests.harness.TestCluster;
-import io.interlock.transport.Addresses;
 import io.interlock.transport.NettyEventLoop;
 import io.interlock.transport.NettyNetwork;
+import io.interlock.transport.Network;
 import io.interlock.transport.PortAllocator;
 import io.interlock.transport.TlsFiles;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.openmuc.j60870.ASdu;
-import org.openmuc.j60870.CauseOfTransmission;
-import org.openmuc.j60870.ClientConnectionBuilder;
-import org.openmuc.j60870.Connection;
-import org.openmuc.j60870.ConnectionEventListener;
-import org.openmuc.j60870.ie.IeDoubleCommand;
-import org.openmuc.j60870.ie.IeDoubleCommand.DoubleCommandState;
-import org.openmuc.j60870.ie.IeQualifierOfInterrogation;
-import org.openmuc.j60870.ie.IeTime56;
 
-/** OpenMUC's j60870, which shares no code with the proxy, is the SCADA of an external station of real processes. */
+/** A {@link ForeignMaster} operates one outstation directly, and an equal one through the proxy of real processes. */
 @ExtendWith(ClusterLogReporter.class)
-class ProxyInteroperabilityTest implements ConnectionEventListener {
-    private static final int COMMON_ADDRESS = 5;
-
-    private final List<String> received = new CopyOnWriteArrayList<>();
-
+class ProxyInteroperabilityTest {
     @TempDir
     Path directory;
 
     @Test
-    void foreignMasterMonitorsAndSwitchesThroughTheBackupGateway() throws IOException {
-        RecordingSocket socket = new RecordingSocket();
+    void bothEndsReceiveTheSameThroughTheBackupGatewayAsWithoutIt() throws IOException {
+
         ModelDefinition model = SingleMasterOutstation.createNetwork()
                 .selectStation("B")
                 .addBreaker("B.Q0", "B.1", "B.2", Position.OPEN)
@@ -65,7 +51,7 @@ class ProxyInteroperabilityTest implements ConnectionEventListener {
                     model,
                     options -> options.withIec104Configuration(file).withScadaProxy(true))) {
                 var files = cluster.getClusterFile().stationCertificates().get("A");
-                var outstation = new SingleMasterOutstation(
+                var outstation = startOutstation(
                         loop,
                         NettyNetwork.createWithTls(
                                 new TlsFiles(files.caCertificate(), files.certificate(), files.privateKey())),
@@ -81,21 +67,35 @@ class ProxyInteroperabilityTest implements ConnectionEventListener {
                         .get(backup.equals("g1") ? 0 : 1)
                         .proxyAddresses()
                         .get("A");
-                try (Connection master = new ClientConnectionBuilder(InetAddress.getLoopbackAddress())
-                        .setPort(Addresses.parse(proxyAddress).getPort())
-                        .setSocketFactory(socket.createFactory())
-                        .build()) {
-                    operateStation(master);
+                assertThat(session.getSupervision().getPoint("SPARE").join().verified())
+                        .isFalse();
+                Stream.of(session, cluster.openSession("operator2"))
+                        .forEach(signer -> signer.getSupervision()
+                                .verifyStation("A", "site test")
+                                .join());
+                String directAddress = "127.0.0.1:" + ports.allocatePorts(1);
+                var directOutstation = startOutstation(loop, NettyNetwork.createPlain(), directAddress);
+
+                try (ForeignMaster direct = new ForeignMaster(directAddress);
+                        ForeignMaster proxied = new ForeignMaster(proxyAddress)) {
+                    direct.operateStation();
+                    proxied.operateStation();
+                    assertThat(proxied.received).isEqualTo(direct.received);
+                    assertThat(outstation.requests).isEqualTo(directOutstation.requests);
+                    proxied.selectClose(19);
+                    assertThat(proxied.received.getLast()).contains("negative con: true");
+                    assertDecodedByTshark(proxied.socket.getDump());
                 }
+                directOutstation.listener.cancel();
+
                 assertThat(session.searchDecisions(Map.of("user", "scada"))
                                 .join()
                                 .decisions())
                         .map(Decision::outcome)
-                        .containsExactly(Outcome.DISPATCHED, Outcome.PERMITTED, Outcome.REFUSED);
+                        .containsExactly(Outcome.REFUSED, Outcome.DISPATCHED, Outcome.DISPATCHED, Outcome.PERMITTED);
                 outstation.listener.cancel();
             }
         }
-        assertDecodedByTshark(socket.getDump());
     }
 
     @Test
@@ -116,18 +116,6 @@ class ProxyInteroperabilityTest implements ConnectionEventListener {
         assertThat(directory.resolve("cluster")).doesNotExist();
     }
 
-    @Override
-    public void newASdu(ASdu asdu) {
-        received.add(asdu.getTypeIdentification() + " " + asdu.getCauseOfTransmission()
-                + (asdu.isNegativeConfirm() ? " negative" : ""));
-    }
-
-    @Override
-    public void connectionClosed(IOException cause) {}
-
-    @Override
-    public void dataTransferStateChanged(boolean isStopped) {}
-
     private Path writeConfiguration(String station, String address) throws IOException {
         Files.writeString(directory.resolve("rtu.csv"), SingleMasterOutstation.POINT_LIST);
         Path file = directory.resolve("iec104.json");
@@ -137,7 +125,15 @@ class ProxyInteroperabilityTest implements ConnectionEventListener {
                         "pointList",
                         "rtu.csv",
                         "stations",
-                        List.of(Map.of("station", station, "address", address, "requireVerified", false))));
+                        List.of(Map.of(
+                                "station",
+                                station,
+                                "address",
+                                address,
+                                "directExecute",
+                                true,
+                                "relayedTypes",
+                                List.of(112)))));
         return file;
     }
 
@@ -145,36 +141,10 @@ class ProxyInteroperabilityTest implements ConnectionEventListener {
         return session.listLinks().join().getFirst().activeGateway();
     }
 
-    private void operateStation(Connection master) throws IOException {
-        master.startDataTransfer(this);
-        master.interrogation(COMMON_ADDRESS, CauseOfTransmission.ACTIVATION, new IeQualifierOfInterrogation(20));
-        assertReceived(
-                "C_IC_NA_1 ACTIVATION_CON",
-                "M_DP_NA_1 INTERROGATED_BY_STATION",
-                "M_ST_NA_1 INTERROGATED_BY_STATION",
-                "C_IC_NA_1 ACTIVATION_TERMINATION");
-        master.synchronizeClocks(COMMON_ADDRESS, new IeTime56(System.currentTimeMillis()));
-        assertReceived("C_CS_NA_1 ACTIVATION_CON");
-        sendClose(master, 19, true);
-        assertReceived("C_DC_NA_1 ACTIVATION_CON negative");
-        sendClose(master, 17, true);
-        assertReceived("C_DC_NA_1 ACTIVATION_CON");
-        sendClose(master, 17, false);
-        assertReceived("C_DC_NA_1 ACTIVATION_CON", "M_DP_NA_1 SPONTANEOUS", "C_DC_NA_1 ACTIVATION_TERMINATION");
-    }
-
-    private static void sendClose(Connection master, int address, boolean isSelect) throws IOException {
-        master.doubleCommand(
-                COMMON_ADDRESS,
-                CauseOfTransmission.ACTIVATION,
-                address,
-                new IeDoubleCommand(DoubleCommandState.ON, 0, isSelect));
-    }
-
-    private void assertReceived(String... expected) {
-        assertThat(waitUntil(() -> List.copyOf(received), asdus -> asdus.size() >= expected.length))
-                .containsExactly(expected);
-        received.clear();
+    private static SingleMasterOutstation startOutstation(NettyEventLoop loop, Network network, String address) {
+        SingleMasterOutstation outstation = new SingleMasterOutstation(loop, network, address);
+        outstation.furtherReplies = List.of("0d01 1400 0500 640000 0000204100", "0101 9400 0900 700000 01");
+        return outstation;
     }
 
     private void assertDecodedByTshark(String dump) throws IOException {
@@ -186,7 +156,7 @@ class ProxyInteroperabilityTest implements ConnectionEventListener {
                         new ProcessBuilder(Programs.requireProgram("tshark").toString(), "-n", "-r", capture, "-V"))
                 .output();
         assertThat(decoded)
-                .contains("STARTDT con", "C_IC_NA_1", "M_ST_NA_1", "C_CS_NA_1", "C_DC_NA_1", "ActTerm")
+                .contains("STARTDT con", "C_IC_NA_1", "M_ST_NA_1", "C_CS_NA_1", "C_DC_TA_1", "ActTerm")
                 .doesNotContain("Expert Info", "Malformed", "<ERR");
     }
 }

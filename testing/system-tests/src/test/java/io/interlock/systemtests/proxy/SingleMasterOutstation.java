@@ -75,7 +75,8 @@ final class SingleMasterOutstation {
         public void onFrame(byte[] payload) {
             if (LinkLayer.isStartRequest(payload)) {
                 active = this;
-                starts.add(connection.getPeer().id());
+                starts.add(
+                        connection.getPeer() == null ? "" : connection.getPeer().id());
             }
             super.onFrame(payload);
         }

@@ -102,29 +102,36 @@ final class SimulationRun {
     }
 
     /**
- * A connection that a fault has stalled is replaced after the poll timeout of 8 s. Each select that a station provably
- * ignored reserves its device for the delivery deadline and the operating time, and extends the limit by those.
- */
-private static void checkIec104Liveness(SimulatedCluster cluster) {
-cluster.runForMs(8_000);
-cluster.waitUntilHealthy();
-long startNs = cluster.world.getTimeNs();
-SimulatedCluster.STATIONS.forEach(station -> retryClose(cluster, station + ".PROBE", 0));
-while (!SimulatedCluster.STATIONS.stream().allMatch(station -> isClosed(cluster, station + ".PROBE"))) {
-for (String station : SimulatedCluster.STATIONS) {
-String device = station + ".PROBE";
-assertThat(isClosed(cluster, device) || cluster.world.getTimeNs() - startNs <= SECONDS.toNanos(40 + 15 * countIgnoredSelects(cluster, device)))
-.as(() -> device + " closed; " + cluster.log.getState().getStationLinks()).isTrue();
-}
-cluster.runForMs(100);
-}
-}
+     * A connection that a fault has stalled is replaced after the poll timeout of 8 s. Each select that a station provably
+     * ignored reserves its device for the delivery deadline and the operating time, and extends the limit by those.
+     */
+    private static void checkIec104Liveness(SimulatedCluster cluster) {
+        cluster.runForMs(8_000);
+        cluster.waitUntilHealthy();
+        long startNs = cluster.world.getTimeNs();
+        SimulatedCluster.STATIONS.forEach(station -> retryClose(cluster, station + ".PROBE", 0));
+        while (!SimulatedCluster.STATIONS.stream().allMatch(station -> isClosed(cluster, station + ".PROBE"))) {
+            for (String station : SimulatedCluster.STATIONS) {
+                String device = station + ".PROBE";
+                assertThat(isClosed(cluster, device)
+                                || cluster.world.getTimeNs() - startNs
+                                        <= SECONDS.toNanos(40 + 15 * countIgnoredSelects(cluster, device)))
+                        .as(() -> device + " closed; " + cluster.log.getState().getStationLinks())
+                        .isTrue();
+            }
+            cluster.runForMs(100);
+        }
+    }
 
-private static long countIgnoredSelects(SimulatedCluster cluster, String device) {
-return cluster.fieldEvents.stream().filter(event -> event instanceof FieldEvent.CommandReceived received && received.device().equals(device) && received.state().equals("IGNORED")).count();
-}
+    private static long countIgnoredSelects(SimulatedCluster cluster, String device) {
+        return cluster.fieldEvents.stream()
+                .filter(event -> event instanceof FieldEvent.CommandReceived received
+                        && received.device().equals(device)
+                        && received.state().equals("IGNORED"))
+                .count();
+    }
 
-/** Requires that no command was executed more often than it has dispatches that are not FAILED. */
+    /** Requires that no command was executed more often than it has dispatches that are not FAILED. */
     private static void checkFailedPermits(SimulatedCluster cluster) {
         Map<String, Integer> balanceByCommand = new TreeMap<>();
         for (Permit permit : cluster.log.listChanges(Permit.class)) {
