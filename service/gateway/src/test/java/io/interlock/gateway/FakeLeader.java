@@ -39,6 +39,7 @@ final class FakeLeader implements ConnectionHandler {
 
     final List<ReportBatch> batches = new CopyOnWriteArrayList<>();
     Catalog catalog = new Catalog("first", List.of(createStationPoints("A", 40), createStationPoints("B", 40)));
+    ReplicaToGateway.CatalogChanges catalogChanges;
     long term;
     long incarnation = 1;
     boolean isCommitting = true;
@@ -137,8 +138,11 @@ final class FakeLeader implements ConnectionHandler {
         messages.add(message);
         if (message instanceof GatewayToReplica.KeepAlive) {
             sendMessage(new ReplicaToGateway.KeepAliveReply());
-        } else if (message instanceof CatalogRequest) {
-            sendMessage(catalog);
+        } else if (message instanceof CatalogRequest request) {
+            sendMessage(
+                    catalogChanges != null && catalogChanges.baseCatalogId().equals(request.knownCatalogId())
+                            ? catalogChanges
+                            : catalog);
         } else if (message instanceof ReportBatch batch && batch.catalogId().equals(catalog.catalogId())) {
             batches.add(batch);
             if (batch.hasAllLinks()) {

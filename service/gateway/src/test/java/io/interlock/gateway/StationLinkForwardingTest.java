@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.telemetry.StationReport;
 import io.interlock.core.telemetry.StationReport.Watermark;
 import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
+import io.interlock.protocol.gateway.ReplicaToGateway.CatalogChanges;
 import io.interlock.protocol.gateway.ReplicaToGateway.SnapshotRequest;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import java.util.ArrayList;
@@ -175,5 +176,17 @@ class StationLinkForwardingTest extends AbstractStationLinkTest {
         assertThat(leader.getValues("A.VT")).containsExactly(LIVE, DEAD);
         assertThat(leader.isLinkUp("A")).isTrue();
         assertThat(leader.isLinkUp("B")).isFalse();
+    }
+
+    @Test
+    void appliesOnlyTheChangesOfACatalog() {
+        leader.catalog = new Catalog("second", List.of());
+        leader.catalogChanges =
+                new CatalogChanges("second", "first", List.of(FakeLeader.createStationPoints("C", 40)), List.of("B"));
+        connectStation("C");
+        runUntil(() -> leader.isLinkUp("C"));
+        assertThat(leader.isLinkUp("A")).isTrue();
+        assertThat(leader.isLinkUp("B")).isFalse();
+        assertThat(leader.getSnapshotReports("A")).hasSize(1);
     }
 }

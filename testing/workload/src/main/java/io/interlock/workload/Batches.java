@@ -12,8 +12,12 @@ public final class Batches {
 
     /** Blocks until {@code call} has completed for every element, and throws the first failure. */
     public static <T> void runInBatches(List<T> elements, Function<T, CompletableFuture<?>> call) {
-        for (int startIndex = 0; startIndex < elements.size(); startIndex += BATCH_SIZE) {
-            List<T> batch = elements.subList(startIndex, Math.min(startIndex + BATCH_SIZE, elements.size()));
+        runInBatches(elements, BATCH_SIZE, call);
+    }
+
+    public static <T> void runInBatches(List<T> elements, int batchSize, Function<T, CompletableFuture<?>> call) {
+        for (int startIndex = 0; startIndex < elements.size(); startIndex += batchSize) {
+            List<T> batch = elements.subList(startIndex, Math.min(startIndex + batchSize, elements.size()));
             CompletableFuture.allOf(batch.stream().map(call).toArray(CompletableFuture<?>[]::new))
                     .join();
         }

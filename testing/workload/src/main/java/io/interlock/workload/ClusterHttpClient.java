@@ -10,6 +10,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +18,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sends single HTTP requests, without retries, to processes that have certificates of one cluster. */
 public final class ClusterHttpClient implements AutoCloseable {
+    /** The simulator confirms each change with its station, so only concurrent requests are fast. */
+    public static final int MAX_CONNECTIONS = 200;
+
     private final Vertx vertx = ClientVertx.createInstance();
     private final Context context = vertx.getOrCreateContext();
     private final HttpClient httpClient;
@@ -27,6 +31,7 @@ public final class ClusterHttpClient implements AutoCloseable {
         // The requests on a broken connection fail too. Without a handler, Vert.x would also log the error.
         httpClient = vertx.httpClientBuilder()
                 .with(options)
+                .with(new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS))
                 .withConnectHandler(connection -> connection.exceptionHandler(error -> {}))
                 .build();
     }

@@ -404,13 +404,17 @@ public final class InterlockState {
                 .toList();
     }
 
-    /** Returns a task for any thread that does the slow part of activating each proposed model in advance. */
+    /**
+     * Returns a task for any thread that activates each proposed model on a copy. That caches the slow part of the real
+     * activation, and lets the JIT compile the rest.
+     */
     public Runnable createModelPreparation() {
-        NetworkTables tablesCopy = getTables().copy();
-        long copyLogTimeMs = logTimeMs;
-        List<EncodedModel> proposed = getProposedModels();
-        return () ->
-                proposed.forEach(model -> tablesCopy.prepareActivation(models.getCompiledModel(model), copyLogTimeMs));
+        InterlockState copy = copy();
+        return () -> copy.getProposedModels().forEach(model -> {
+            Transaction transaction = new Transaction(copy.version, copy.logTimeMs, 0, copy.formatLevel);
+            NetworkTables next = copy.getTables().activateModel(models.getCompiledModel(model), transaction);
+            copy.getSupervision().migratePoints(next, transaction);
+        });
     }
 
     public List<SensorOutage> getSensorOutages() {

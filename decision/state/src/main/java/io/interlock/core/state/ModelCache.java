@@ -41,6 +41,15 @@ public final class ModelCache {
         return List.copyOf(modelsByHash.values());
     }
 
+    /** As {@link #prepareModel}, and also compares it with the cached model {@code activeHash}, which it may replace. */
+    public void prepareUpdate(EncodedModel model, String activeHash) {
+        CompiledModel active = findModel(activeHash);
+        CompiledModel compiled = getCompiledModel(model);
+        if (active != null) {
+            var unused = compiled.getMigration(active);
+        }
+    }
+
     CompiledModel getCompiledModel(EncodedModel model) {
         CompiledModel cached = findModel(model.hash());
         if (cached != null) {

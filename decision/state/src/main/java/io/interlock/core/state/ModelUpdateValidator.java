@@ -5,7 +5,6 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.table.CompiledModel;
 import io.interlock.core.state.table.NetworkTables;
-import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.TrackedPermit;
 
 /** Rejects a model that would lose a dispatched command, a rule mode or the protection of a tag. */
@@ -28,10 +27,12 @@ final class ModelUpdateValidator {
                     tracked.getPermit().device(),
                     "the dispatched permit " + tracked.getPermit().id());
         }
-        for (StationStream stream : tables.stations().getStreams()) {
-            stream.pendingDevices().forEach(device -> requireDevice(device, "a command pending at its station"));
-        }
-        tables.tags().getTags().forEach(new TagLocationValidator(current, next)::validateTag);
+        tables.stations()
+                .listPendingDevices()
+                .forEach(device -> requireDevice(device, "a command pending at its station"));
+        tables.tags()
+                .listTagsNearChanges(next.getMigration(current))
+                .forEach(new TagLocationValidator(current, next)::validateTag);
         try {
             state.getRuleModes().validateScopes(next.getGrid());
         } catch (InvalidInputException e) {

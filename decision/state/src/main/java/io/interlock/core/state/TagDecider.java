@@ -185,8 +185,7 @@ final class TagDecider {
             return List.of(describePermit(context.requirePermit(violator.permitId()), HOLD_VIOLATION));
         }
         // The direction of a pending command is unknown.
-        return context.getTables().stations().getStreams().stream()
-                .flatMap(stream -> stream.pendingDevices().stream())
+        return context.getTables().stations().listPendingDevices().stream()
                 .mapToInt(model.getPoints()::requireIndex)
                 .filter(device -> model.isSwitch(device)
                         && Stream.of(Action.values())

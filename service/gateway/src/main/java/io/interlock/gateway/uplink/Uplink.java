@@ -173,6 +173,7 @@ public final class Uplink implements LeaderChannel {
             case ReplicaToGateway.KeepAliveReply reply -> {}
             case LeaderHeartbeat heartbeat -> onHeartbeat(sender, heartbeat);
             case Catalog catalog -> onCatalog(sender, catalog);
+            case ReplicaToGateway.CatalogChanges changes -> onCatalogChanges(sender, changes);
             case BatchCommitted committed -> {
                 window.removeCommitted(committed.batchId());
                 setupReporter.handleCommit(committed.batchId());
@@ -216,10 +217,22 @@ public final class Uplink implements LeaderChannel {
         lastProgressNs = loop.getMonotonicTimeNs();
         target.isAwaitingCatalog = !target.heartbeat.catalogId().equals(cluster.catalogId());
         if (target.isAwaitingCatalog) {
-            target.connection.sendMessage(new CatalogRequest(target.heartbeat.catalogId()));
+            target.connection.sendMessage(new CatalogRequest(
+                    target.heartbeat.catalogId(), cluster.catalogId().isEmpty() ? null : cluster.catalogId()));
         } else {
             cluster = new ClusterView(target.heartbeat.incarnation(), cluster.catalogId(), cluster.stations());
             resendUncommitted(target, Set.of());
+        }
+    }
+
+    private void onCatalogChanges(Leader sender, ReplicaToGateway.CatalogChanges changes) {
+        if (changes.baseCatalogId().equals(cluster.catalogId())) {
+            Map<String, StationPoints> stations = new HashMap<>(cluster.stations());
+            changes.removedStations().forEach(stations::remove);
+            changes.changedStations().forEach(entry -> stations.put(entry.station(), entry));
+            onCatalog(sender, new Catalog(changes.catalogId(), List.copyOf(stations.values())));
+        } else if (sender.isAwaitingCatalog) {
+            synchronizeCatalog(sender);
         }
     }
 

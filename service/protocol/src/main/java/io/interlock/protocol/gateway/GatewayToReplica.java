@@ -32,8 +32,16 @@ public sealed interface GatewayToReplica {
     /** Sent to every replica, which answers it, so that both ends detect a half-open connection. */
     record KeepAlive() implements GatewayToReplica {}
 
-    /** Requests the current {@link ReplicaToGateway.Catalog}, after a heartbeat named the unknown {@code catalogId}. */
-    record CatalogRequest(String catalogId) implements GatewayToReplica {}
+    /**
+     * Requests the current {@link ReplicaToGateway.Catalog}, after a heartbeat named the unknown {@code catalogId}.
+     *
+     * @param knownCatalogId the catalog that the gateway has, if any
+     */
+    record CatalogRequest(
+            String catalogId,
+
+            @SinceLevel(value = 3, omittable = true) @Nullable
+            String knownCatalogId) implements GatewayToReplica {}
 
     /** Every alarm condition that the gateway sees now. It is sent after each change, and to each new leader. */
     @SinceLevel(2)

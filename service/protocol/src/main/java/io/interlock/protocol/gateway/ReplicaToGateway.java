@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = ReplicaToGateway.Activation.class, name = "activation"),
     @JsonSubTypes.Type(value = ReplicaToGateway.ProxyResult.class, name = "proxyResult"),
     @JsonSubTypes.Type(value = ReplicaToGateway.UnconfirmedEvents.class, name = "unconfirmedEvents"),
+    @JsonSubTypes.Type(value = ReplicaToGateway.CatalogChanges.class, name = "catalogChanges"),
     @JsonSubTypes.Type(value = ReplicaToGateway.Catalog.class, name = "catalog"),
     @JsonSubTypes.Type(value = ReplicaToGateway.BatchCommitted.class, name = "batchCommitted"),
     @JsonSubTypes.Type(value = ReplicaToGateway.SnapshotRequest.class, name = "snapshotRequest"),
@@ -47,6 +48,12 @@ public sealed interface ReplicaToGateway {
 
     /** The part of the model that a gateway needs. It answers a {@link GatewayToReplica.CatalogRequest}. */
     record Catalog(String catalogId, List<StationPoints> stations) implements ReplicaToGateway {}
+
+    /** Replaces a {@link Catalog} for a gateway whose request named {@code baseCatalogId} as known. */
+    @SinceLevel(3)
+    record CatalogChanges(
+            String catalogId, String baseCatalogId, List<StationPoints> changedStations, List<String> removedStations)
+            implements ReplicaToGateway {}
 
     /**
      * Acknowledges all batches up to {@code batchId} on this connection. For a batch that needed no log entry of its

@@ -5,62 +5,103 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.GridSettings;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.ModelDefinition;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
+import io.interlock.protocol.gateway.ReplicaToGateway.CatalogChanges;
 import io.interlock.protocol.gateway.ReplicaToGateway.SensorThreshold;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import io.interlock.replica.commit.StateSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The catalog of one model and threshold. It is encoded once, on first use, and never on the state thread. */
+/**
+ * The catalog of one model and threshold. It is encoded once, on first use, and never on the state thread. A gateway
+ * reports nothing until it has the current catalog, so one that has the previous catalog gets only the changes.
+ */
 final class CatalogProvider {
-    private final String modelHash;
-    private final GridModel model;
-    private final double liveVoltagePercent;
-    private byte[] frame = {};
+    private final Source source;
+    private final @Nullable Source previous;
+    private byte[] completeFrame = {};
+    private byte[] changesFrame = {};
 
-    CatalogProvider(StateSummary state, GridSettings initialSettings) {
-        this.modelHash = state.modelHash();
-        this.model = requireNonNull(state.model());
-        this.liveVoltagePercent =
-                requireNonNullElse(state.settings(), initialSettings).liveVoltagePercent();
+    private record Source(String modelHash, GridModel model, double liveVoltagePercent) {
+        String getCatalogId() {
+            return modelHash + "@" + liveVoltagePercent;
+        }
+
+        Stream<StationPoints> streamStations() {
+            return IntStream.range(0, model.getStations().size()).mapToObj(this::listPoints);
+        }
+
+        boolean containsEntry(StationPoints entry) {
+            int station = model.getStations().findIndex(entry.station());
+            return station != IdIndex.ABSENT && listPoints(station).equals(entry);
+        }
+
+        private StationPoints listPoints(int station) {
+            List<String> switches = new ArrayList<>();
+            List<SensorThreshold> sensors = new ArrayList<>();
+            for (int point : model.getStationPoints(station)) {
+                String pointId = model.getPoints().getId(point);
+                if (model.isSwitch(point)) {
+                    switches.add(pointId);
+                } else {
+                    double nominalKv = model.getSensorNominalKv(point);
+                    sensors.add(new SensorThreshold(pointId, nominalKv * liveVoltagePercent / 100));
+                }
+            }
+            return new StationPoints(model.getStations().getId(station), switches, sensors);
+        }
+    }
+
+    CatalogProvider(StateSummary state, GridSettings initialSettings, @Nullable CatalogProvider predecessor) {
+        source = new Source(
+                state.modelHash(),
+                requireNonNull(state.model()),
+                requireNonNullElse(state.settings(), initialSettings).liveVoltagePercent());
+        previous = predecessor == null ? null : predecessor.source;
     }
 
     String getCatalogId() {
-        return modelHash + "@" + liveVoltagePercent;
+        return source.getCatalogId();
     }
 
     boolean describesState(StateSummary state) {
         GridSettings settings = state.settings();
-        return modelHash.equals(state.modelHash())
-                && (settings == null || settings.liveVoltagePercent() == liveVoltagePercent);
+        return source.modelHash().equals(state.modelHash())
+                && (settings == null || settings.liveVoltagePercent() == source.liveVoltagePercent());
     }
 
-    synchronized byte[] encodeCatalog() {
-        if (frame.length == 0) {
-            List<StationPoints> stations = IntStream.range(
-                            0, model.getStations().size())
-                    .mapToObj(this::listPoints)
-                    .toList();
-            frame = BinaryCodec.encode(new Catalog(getCatalogId(), stations));
-        }
-        return frame;
-    }
-
-    private StationPoints listPoints(int station) {
-        List<String> switches = new ArrayList<>();
-        List<SensorThreshold> sensors = new ArrayList<>();
-        for (int point : model.getStationPoints(station)) {
-            String pointId = model.getPoints().getId(point);
-            if (model.isSwitch(point)) {
-                switches.add(pointId);
-            } else {
-                double nominalKv = model.getSensorNominalKv(point);
-                sensors.add(new SensorThreshold(pointId, nominalKv * liveVoltagePercent / 100));
+    /** Returns the frame for a gateway that has the catalog {@code knownCatalogId}, or none if that is null. */
+    synchronized byte[] encodeCatalog(@Nullable String knownCatalogId) {
+        if (previous != null && previous.getCatalogId().equals(knownCatalogId)) {
+            if (changesFrame.length == 0) {
+                changesFrame = BinaryCodec.encode(createChanges(previous));
             }
+            return changesFrame;
         }
-        return new StationPoints(model.getStations().getId(station), switches, sensors);
+        if (completeFrame.length == 0) {
+            completeFrame = BinaryCodec.encode(
+                    new Catalog(getCatalogId(), source.streamStations().toList()));
+        }
+        return completeFrame;
+    }
+
+    private CatalogChanges createChanges(Source base) {
+        return new CatalogChanges(
+                getCatalogId(),
+                base.getCatalogId(),
+                source.streamStations()
+                        .filter(entry -> !base.containsEntry(entry))
+                        .toList(),
+                base.model().getDefinition().stations().stream()
+                        .map(ModelDefinition.Station::id)
+                        .filter(station -> source.model().getStations().findIndex(station) == IdIndex.ABSENT)
+                        .toList());
     }
 }

@@ -169,7 +169,8 @@ public final class GatewayEndpoint {
     /** Encodes the catalog during the replay, because restarted gateways can report nothing before they have it. */
     public void prepareCatalog() {
         if (context.committed().getSummary().model() != null) {
-            context.environment().backgroundExecutor().execute(getCurrentCatalog()::encodeCatalog);
+            CatalogProvider catalog = getCurrentCatalog();
+            context.environment().backgroundExecutor().execute(() -> catalog.encodeCatalog(null));
         }
     }
 
@@ -209,7 +210,8 @@ public final class GatewayEndpoint {
         leader.diagnoses().replayUnconfirmedEvents(session);
         switch (message) {
             case GatewayToReplica.KeepAlive ignored -> {}
-            case GatewayToReplica.CatalogRequest ignored -> sendCatalog(leader.catalog(), session);
+            case GatewayToReplica.CatalogRequest request ->
+                sendCatalog(leader.catalog(), session, request.knownCatalogId());
             case GatewayToReplica.LinkProblemReport report ->
                 leader.diagnoses().logProblems(session.getGatewayId(), report.problemsByStation());
             case GatewayToReplica.UnconfirmedEventReport report ->
@@ -230,7 +232,7 @@ public final class GatewayEndpoint {
     private CatalogProvider getCurrentCatalog() {
         StateSummary state = context.committed().getSummary();
         if (cachedCatalog == null || !cachedCatalog.describesState(state)) {
-            cachedCatalog = new CatalogProvider(state, context.settings().initialSettings());
+            cachedCatalog = new CatalogProvider(state, context.settings().initialSettings(), cachedCatalog);
         }
         return cachedCatalog;
     }
@@ -323,15 +325,15 @@ public final class GatewayEndpoint {
         }
     }
 
-    private void sendCatalog(CatalogProvider catalog, GatewaySession session) {
+    private void sendCatalog(CatalogProvider catalog, GatewaySession session, @Nullable String knownCatalogId) {
         if (session.tryStartCatalogTransfer()) {
             context.environment().backgroundExecutor().execute(() -> {
-                byte[] frame = catalog.encodeCatalog();
+                byte[] frame = catalog.encodeCatalog(knownCatalogId);
                 context.getLoop().execute(() -> {
                     session.finishCatalogTransfer(frame);
                     if (leadership != null && !leadership.catalog().equals(catalog)) {
                         // A request for the newer catalog may have been ignored during the transfer.
-                        sendCatalog(leadership.catalog(), session);
+                        sendCatalog(leadership.catalog(), session, null);
                     }
                 });
             });

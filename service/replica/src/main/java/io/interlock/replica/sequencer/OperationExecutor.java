@@ -101,7 +101,9 @@ public final class OperationExecutor {
 
     private @Nullable Rejection compileModel(EncodedModel model) {
         try {
-            context.committed().getModels().prepareModel(model);
+            context.committed()
+                    .getModels()
+                    .prepareUpdate(model, context.committed().getSummary().modelHash());
             return null;
         } catch (InvalidInputException e) {
             return new Rejection(Rejection.Kind.INVALID, String.valueOf(e.getMessage()));

@@ -7,6 +7,7 @@ import io.interlock.protocol.simulator.ControlMessages.DeviceUpdate;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
 import io.interlock.storm.Storm;
 import io.interlock.workload.Batches;
+import io.interlock.workload.ClusterHttpClient;
 import io.interlock.workload.SimulatorClient;
 import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.List;
@@ -74,6 +75,8 @@ final class Restoration {
 
     private static void setPositions(SimulatorClient simulator, List<String> devices, Indication position) {
         Batches.runInBatches(
-                devices, device -> simulator.updateDeviceAsync(device, new DeviceUpdate(position, null, null)));
+                devices,
+                ClusterHttpClient.MAX_CONNECTIONS,
+                device -> simulator.updateDeviceAsync(device, new DeviceUpdate(position, null, null)));
     }
 }

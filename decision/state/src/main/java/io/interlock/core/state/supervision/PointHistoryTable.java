@@ -3,6 +3,7 @@ package io.interlock.core.state.supervision;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -39,27 +40,26 @@ final class PointHistoryTable {
     }
 
     /** Returns this table for the model of {@code next}, without the points that the update removed or changed. */
-    PointHistoryTable migrateTable(NetworkTables next) {
-        GridModel nextModel = next.grid().getModel();
-        return loadTable(
-                nextModel,
-                getHistories().stream()
-                        .filter(history -> {
-                            int point = nextModel.getPoints().findIndex(history.point());
-                            return point != IdIndex.ABSENT
-                                    && next.stations().getReported(point) != Reading.NEVER_REPORTED;
-                        })
-                        .toList());
+    PointHistoryTable migrateTable(NetworkTables next, ModelMigration migration) {
+        PointHistoryTable table = loadTable(next.grid().getModel(), List.of());
+        for (int point = 0; point < model.getPoints().size(); point++) {
+            PointHistory history = pages.get(point / PAGE_SIZE)[point % PAGE_SIZE];
+            int nextPoint = migration.getNextPoint(point);
+            if (history != null
+                    && isStored(history)
+                    && nextPoint != IdIndex.ABSENT
+                    && next.stations().getReported(nextPoint) != Reading.NEVER_REPORTED) {
+                table.setHistory(nextPoint, history);
+            }
+        }
+        return table;
     }
 
     List<PointHistory> getHistories() {
         List<PointHistory> histories = new ArrayList<>();
         for (@Nullable PointHistory[] page : pages) {
             for (PointHistory history : page) {
-                if (history != null
-                        && (history.lastKnown() != null
-                                || history.lastMovement() != null
-                                || history.releasedBy() != null)) {
+                if (history != null && isStored(history)) {
                     histories.add(history);
                 }
             }
@@ -81,5 +81,9 @@ final class PointHistoryTable {
             pages.set(page, pages.get(page).clone());
         }
         pages.get(page)[point % PAGE_SIZE] = history;
+    }
+
+    private static boolean isStored(PointHistory history) {
+        return history.lastKnown() != null || history.lastMovement() != null || history.releasedBy() != null;
     }
 }

@@ -13,6 +13,7 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.StationFindings;
+import io.interlock.core.state.table.ModelMigration;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.Transaction;
 import io.interlock.core.telemetry.RelayedCommand;
@@ -229,12 +230,20 @@ public final class Supervision {
         replaceEvidence(getEvidence(station).withAttestations(attestations), tables, transaction);
     }
 
+    /** Moves the histories of points to the indices of {@code next}, if {@code transaction} has replaced the model. */
+    public void migratePoints(NetworkTables next, Transaction transaction) {
+        ModelMigration migration = transaction.findMigration();
+        if (migration != null) {
+            points = points.migrateTable(next, migration);
+        }
+    }
+
     /** Applies the consequences of what {@code transaction} has done to {@code tables}. */
     public void finishTransaction(
             NetworkTables tables, boolean isModelChanged, Supplier<String> alarmIdSupplier, Transaction transaction) {
         GridModel model = tables.grid().getModel();
         if (isModelChanged) {
-            points = points.migrateTable(tables);
+            migratePoints(tables, transaction);
             commands.getValues().stream()
                     .flatMap(List::stream)
                     .filter(command -> model.getPoints().findIndex(command.device()) == IdIndex.ABSENT)

@@ -68,13 +68,13 @@ public final class CompiledModel {
     }
 
     /** Computes what replacing {@code previous} needs, unless it is cached. Thread-safe. */
-    void prepareMigration(CompiledModel previous) {
-        migration = getMigration(previous);
-    }
-
-    ModelMigration getMigration(CompiledModel previous) {
+    public ModelMigration getMigration(CompiledModel previous) {
         ModelMigration cached = migration;
-        return cached != null && cached.startsFrom(previous) ? cached : new ModelMigration(previous, this);
+        if (cached == null || !cached.startsFrom(previous)) {
+            cached = new ModelMigration(previous, this);
+            migration = cached;
+        }
+        return cached;
     }
 
     private static long hashPoint(GridModel grid, int point) {

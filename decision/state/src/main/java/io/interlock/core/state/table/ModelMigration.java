@@ -6,15 +6,19 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import io.interlock.core.topology.TopologyState;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The part of a model's activation that depends on the two models alone, so that a worker can compute it while the
  * proposal awaits approval. Immutable.
  */
-final class ModelMigration {
+public final class ModelMigration {
     private final String previousModelHash;
     private final int[] previousPoints;
     private final int[] previousSections;
+    private final int[] nextPoints;
+    private final int[] nextSections;
+    private final BitSet sectionsNearChanges = new BitSet();
     private final TopologyState initialTopology;
 
     ModelMigration(CompiledModel previous, CompiledModel next) {
@@ -23,7 +27,17 @@ final class ModelMigration {
         Arrays.setAll(previousPoints, point -> next.findEqualPoint(point, previous));
         previousSections = new int[next.getGrid().getSectionCount()];
         Arrays.setAll(previousSections, section -> next.findEqualSection(section, previous));
+        nextPoints =
+                invertMapping(previousPoints, previous.getGrid().getPoints().size());
+        nextSections = invertMapping(previousSections, previous.getGrid().getSectionCount());
         initialTopology = createNormalTopology(next.getGrid());
+        EquipmentIndex equipment = previous.getEquipment();
+        for (int section = 0; section < nextSections.length; section++) {
+            if (nextSections[section] == IdIndex.ABSENT || !equipment.hasEqualBranches(section, next.getEquipment())) {
+                equipment.listCoupledSections(section).forEach(sectionsNearChanges::set);
+                equipment.listNeighborSections(section).forEach(sectionsNearChanges::set);
+            }
+        }
     }
 
     boolean startsFrom(CompiledModel model) {
@@ -38,6 +52,21 @@ final class ModelMigration {
     /** Returns the equal section of the previous model, or {@link IdIndex#ABSENT}. */
     int getPreviousSection(int section) {
         return previousSections[section];
+    }
+
+    /** Returns the equal point of the next model, or {@link IdIndex#ABSENT}. */
+    public int getNextPoint(int previousPoint) {
+        return nextPoints[previousPoint];
+    }
+
+    /** Returns the equal section of the next model, or {@link IdIndex#ABSENT}. */
+    int getNextSection(int previousSection) {
+        return nextSections[previousSection];
+    }
+
+    /** Returns false if the section, its neighbors and all that transformers join to it are the same in both models. */
+    boolean isNearChange(int previousSection) {
+        return sectionsNearChanges.get(previousSection);
     }
 
     /** Returns a topology of the next model. The caller must set the reading of every point. */
@@ -58,5 +87,16 @@ final class ModelMigration {
             }
         }
         return topology;
+    }
+
+    private static int[] invertMapping(int[] mapping, int size) {
+        int[] inverse = new int[size];
+        Arrays.fill(inverse, IdIndex.ABSENT);
+        for (int index = 0; index < mapping.length; index++) {
+            if (mapping[index] != IdIndex.ABSENT) {
+                inverse[mapping[index]] = index;
+            }
+        }
+        return inverse;
     }
 }

@@ -38,7 +38,8 @@ public record NetworkTables(
     public static NetworkTables createEmpty(CompiledModel model) {
         VersionedTopology grid =
                 new VersionedTopology(model, new long[model.getGrid().getSectionCount()]);
-        return assembleTables(grid, StationTable.createEmpty(grid), new PermitTable(grid), List.of(), List.of());
+        return assembleTables(
+                grid, StationTable.createEmpty(grid), new PermitTable(grid), new TagTable(grid), List.of());
     }
 
     public static NetworkTables fromSnapshot(Snapshot snapshot, CompiledModel model, long logTimeMs) {
@@ -50,22 +51,24 @@ public record NetworkTables(
         PermitTable permits = new PermitTable(grid);
         snapshot.permits().forEach(permits::storePermit);
         snapshot.retainedReadings().forEach(grid.getTopology().getRetainedReadings()::addEntry);
-        return assembleTables(grid, stations, permits, snapshot.tags(), snapshot.outages());
+        TagTable tags = new TagTable(grid);
+        snapshot.tags().forEach(tags::storeTag);
+        return assembleTables(grid, stations, permits, tags, snapshot.outages());
     }
 
     private static NetworkTables assembleTables(
             VersionedTopology grid,
             StationTable stations,
             PermitTable permits,
-            List<Tag> tags,
+            TagTable tags,
             List<SensorOutage> outages) {
         NetworkTables tables = new NetworkTables(
                 grid,
                 stations,
                 permits,
-                new TagTable(grid),
+                tags,
                 new TimedTable<>(SensorOutage::sensor, SensorOutage::expiresAtLogTimeMs));
-        tags.forEach(tables.tags::storeTag);
+
         outages.forEach(outage -> tables.storeOutage(outage.sensor(), outage));
         return tables;
     }
@@ -91,6 +94,7 @@ public record NetworkTables(
     /** Returns the tables for {@code model}, which must contain each tag's target and each dispatched device. */
     public NetworkTables activateModel(CompiledModel model, Transaction transaction) {
         ModelMigration migration = model.getMigration(grid.getCompiledModel());
+        transaction.setMigration(migration);
         VersionedTopology next = grid.migrateVersions(model, migration, transaction.getVersion());
         List<SensorOutage> remainingOutages = outages.getValues().stream()
                 .filter(outage ->
@@ -99,16 +103,9 @@ public record NetworkTables(
         return assembleTables(
                 next,
                 stations.migrateTable(next, migration, transaction.getLogTimeMs()),
-                permits.migrateTable(next, transaction),
-                tags.getTags(),
+                permits.migrateTable(next, migration, transaction),
+                tags.migrateTable(next, migration),
                 remainingOutages);
-    }
-
-    /** Caches the migration to {@code model}, and runs its long loops once, so that the JIT compiles them. */
-    public void prepareActivation(CompiledModel model, long logTimeMs) {
-        model.prepareMigration(grid.getCompiledModel());
-        ModelMigration migration = model.getMigration(grid.getCompiledModel());
-        StationTable unused = stations.migrateTable(grid.migrateVersions(model, migration, 0), migration, logTimeMs);
     }
 
     public void applyLinkProblems(EntryContent.LinkProblems content, Transaction transaction) {

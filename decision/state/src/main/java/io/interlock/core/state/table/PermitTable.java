@@ -76,13 +76,13 @@ public final class PermitTable {
     }
 
     /** Returns this table for another model, and voids each ISSUED permit with an affected section that differs. */
-    PermitTable migrateTable(VersionedTopology next, Transaction transaction) {
+    PermitTable migrateTable(VersionedTopology next, ModelMigration migration, Transaction transaction) {
         PermitTable table = new PermitTable(next);
         for (TrackedPermit tracked : permits.getValues()) {
             int[] sections = tracked.record().affectedSections().toArray();
             boolean isUnchanged = true;
             for (int index = 0; index < sections.length; index++) {
-                sections[index] = grid.getCompiledModel().findEqualSection(sections[index], next.getCompiledModel());
+                sections[index] = migration.getNextSection(sections[index]);
                 isUnchanged &= sections[index] != IdIndex.ABSENT;
             }
             if (isUnchanged) {

@@ -8,6 +8,7 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.telemetry.StationReport.Watermark;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -31,8 +32,23 @@ public final class StationTable {
     private final StationStream[] streams;
     private final Status[] statuses;
     private final byte[] reportedCodes;
+    /** For each station, the log time at which it turns stale, or {@link TimedTable#NEVER} unless it is fresh. */
+    private final long[] staleTimesMs;
+
+    private final BitSet stationsWithPendingDevices;
+
     /** A lower bound on the time at which the next station turns stale, so that a scan is rare. */
     private long nextStaleMs = Long.MIN_VALUE;
+
+    private StationTable(StationTable original, VersionedTopology gridCopy) {
+        grid = gridCopy;
+        model = original.model;
+        streams = original.streams.clone();
+        statuses = original.statuses.clone();
+        reportedCodes = original.reportedCodes.clone();
+        staleTimesMs = original.staleTimesMs.clone();
+        stationsWithPendingDevices = (BitSet) original.stationsWithPendingDevices.clone();
+    }
 
     private StationTable(VersionedTopology grid, StationStream[] streams, Status[] statuses, byte[] reportedCodes) {
         this.grid = grid;
@@ -40,6 +56,11 @@ public final class StationTable {
         this.streams = streams;
         this.statuses = statuses;
         this.reportedCodes = reportedCodes;
+        staleTimesMs = new long[streams.length];
+        stationsWithPendingDevices = new BitSet();
+        for (int station = 0; station < streams.length; station++) {
+            indexStream(station);
+        }
     }
 
     static StationTable createEmpty(VersionedTopology grid) {
@@ -64,7 +85,7 @@ public final class StationTable {
     }
 
     StationTable copy(VersionedTopology gridCopy) {
-        return new StationTable(gridCopy, streams.clone(), statuses.clone(), reportedCodes.clone());
+        return new StationTable(this, gridCopy);
     }
 
     /** Returns this table for another model. New points are unknown until their station's next snapshot. */
@@ -95,6 +116,14 @@ public final class StationTable {
 
     public List<StationStream> getStreams() {
         return List.of(streams);
+    }
+
+    /** Returns the devices that stations are moving without an outstanding permit. */
+    public List<String> listPendingDevices() {
+        return stationsWithPendingDevices.stream()
+                .mapToObj(station -> streams[station].pendingDevices())
+                .flatMap(List::stream)
+                .toList();
     }
 
     public StationLink getLink(int station, long logTimeMs) {
@@ -136,9 +165,7 @@ public final class StationTable {
                 status != statuses[station] || !stream.pendingDevices().equals(previous.pendingDevices());
         streams[station] = stream;
         statuses[station] = status;
-        if (status == Status.FRESH) {
-            nextStaleMs = Math.min(nextStaleMs, stream.getStaleTimeMs());
-        }
+        indexStream(station);
         if (affectsReadings) {
             for (int point : model.getStationPoints(station)) {
                 grid.updateReading(point, computeEffectiveReading(point), transaction);
@@ -160,10 +187,8 @@ public final class StationTable {
     boolean isTimerDue(long logTimeMs) {
         if (logTimeMs >= nextStaleMs) {
             nextStaleMs = TimedTable.NEVER;
-            for (int station = 0; station < streams.length; station++) {
-                if (statuses[station] == Status.FRESH) {
-                    nextStaleMs = Math.min(nextStaleMs, streams[station].getStaleTimeMs());
-                }
+            for (long staleTimeMs : staleTimesMs) {
+                nextStaleMs = Math.min(nextStaleMs, staleTimeMs);
             }
         }
         return logTimeMs >= nextStaleMs;
@@ -172,7 +197,7 @@ public final class StationTable {
     void fireTimers(Transaction transaction) {
         if (isTimerDue(transaction.getLogTimeMs())) {
             for (int station = 0; station < streams.length; station++) {
-                if (statuses[station] != streams[station].getStatus(transaction.getLogTimeMs())) {
+                if (staleTimesMs[station] <= transaction.getLogTimeMs()) {
                     setStream(station, streams[station], transaction);
                 }
             }
@@ -209,6 +234,13 @@ public final class StationTable {
         for (int station = 0; station < streams.length; station++) {
             setStream(station, StationStream.INITIAL, transaction);
         }
+    }
+
+    private void indexStream(int station) {
+        StationStream stream = streams[station];
+        staleTimesMs[station] = statuses[station] == Status.FRESH ? stream.getStaleTimeMs() : TimedTable.NEVER;
+        nextStaleMs = Math.min(nextStaleMs, staleTimesMs[station]);
+        stationsWithPendingDevices.set(station, !stream.pendingDevices().isEmpty());
     }
 
     private Reading computeEffectiveReading(int point) {

@@ -9,6 +9,7 @@ import io.interlock.core.kernel.network.Hold;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.AlarmChange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -44,6 +45,56 @@ public final class TagTable {
         copy.earthCountsByOwner.putAll(earthCountsByOwner);
         copy.quota = quota.copy();
         return copy;
+    }
+
+    /** Returns this table for another model. Only the tags near a change are looked up by their ids. */
+    TagTable migrateTable(VersionedTopology next, ModelMigration migration) {
+        TagTable table = new TagTable(next);
+        table.tags.putAll(tags);
+        table.earthCountsByOwner.putAll(earthCountsByOwner);
+        table.quota = quota.copy();
+        List<Tag> unmapped = new ArrayList<>();
+        tagsByDevice.forEach((device, deviceTags) -> {
+            int nextDevice = migration.getNextPoint(device);
+            if (nextDevice == IdIndex.ABSENT) {
+                unmapped.addAll(deviceTags);
+            } else {
+                table.tagsByDevice.put(nextDevice, deviceTags);
+                next.getTopology().setTagged(nextDevice, true);
+            }
+        });
+        holdsBySection.forEach((section, holds) -> {
+            if (migration.isNearChange(section)) {
+                unmapped.addAll(holds);
+            } else {
+                int nextSection = migration.getNextSection(section);
+                table.holdsBySection.put(nextSection, holds);
+                next.getTopology().setHolds(nextSection, grid.getTopology().getHolds(section));
+            }
+        });
+        earthsBySection.values().forEach(unmapped::addAll);
+        unmapped.forEach(table::indexTag);
+        return table;
+    }
+
+    /** Returns the tags that {@code migration} could move, ordered by id. */
+    public List<Tag> listTagsNearChanges(ModelMigration migration) {
+        EquipmentIndex equipment = grid.getCompiledModel().getEquipment();
+        List<Tag> found = new ArrayList<>();
+        tagsByDevice.forEach((device, deviceTags) -> {
+            if (equipment.listTerminalSections(device).intStream().anyMatch(migration::isNearChange)) {
+                found.addAll(deviceTags);
+            }
+        });
+        for (Int2ObjectOpenHashMap<List<Tag>> index : List.of(holdsBySection, earthsBySection)) {
+            index.forEach((section, sectionTags) -> {
+                if (migration.isNearChange(section)) {
+                    found.addAll(sectionTags);
+                }
+            });
+        }
+        found.sort(Comparator.comparing(Tag::id));
+        return found;
     }
 
     /** Returns the switch or node that {@code tag} is on in {@code model}, or {@link IdIndex#ABSENT}. */
@@ -108,8 +159,12 @@ public final class TagTable {
     }
 
     void storeTag(Tag tag) {
-        int target = findTarget(tag, grid.getCompiledModel());
         updateUsage(tag.owners().isEmpty() ? tags.remove(tag.id()) : tags.put(tag.id(), tag), tag);
+        indexTag(tag);
+    }
+
+    private void indexTag(Tag tag) {
+        int target = findTarget(tag, grid.getCompiledModel());
         switch (tag.kind()) {
             case DO_NOT_OPERATE -> {
                 updateIndex(tagsByDevice, target, tag);

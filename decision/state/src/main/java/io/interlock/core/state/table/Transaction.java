@@ -7,6 +7,7 @@ import io.interlock.core.api.Resource;
 import io.interlock.core.state.log.AlarmChange;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The application of one log entry: its version and time, and the effects collected so far. */
 public final class Transaction {
@@ -18,6 +19,8 @@ public final class Transaction {
     private final List<ReportedChange> reportedChanges = new ArrayList<>();
     private final List<Movement> movements = new ArrayList<>();
     private final List<AlarmChange> alarmChanges = new ArrayList<>();
+
+    private @Nullable ModelMigration migration;
 
     public Transaction(long version, long logTimeMs, long wallTimeMs, int formatLevel) {
         this.version = version;
@@ -79,5 +82,14 @@ public final class Transaction {
 
     public List<ReportedChange> getReportedChanges() {
         return reportedChanges;
+    }
+
+    void setMigration(ModelMigration newMigration) {
+        migration = newMigration;
+    }
+
+    /** Returns null unless the entry replaces the model. */
+    public @Nullable ModelMigration findMigration() {
+        return migration;
     }
 }

@@ -40,7 +40,7 @@ public final class VersionedTopology {
         }
         TopologyState nextTopology = migration.createTopology();
         for (RetainedReading retained : listRetainedReadings()) {
-            int point = compiled.findEqualPoint(retained.point(), next);
+            int point = migration.getNextPoint(retained.point());
             if (point != IdIndex.ABSENT) {
                 nextTopology
                         .getRetainedReadings()
