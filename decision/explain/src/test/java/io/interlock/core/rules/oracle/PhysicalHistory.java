@@ -60,6 +60,9 @@ public final class PhysicalHistory {
     private final List<TestCommand> issued = new ArrayList<>();
     private final List<TestCommand> dispatched = new ArrayList<>();
     private final List<TestCommand> executed = new ArrayList<>();
+    /** The dispatched openings that were checked, against the rules or a new hold, while a reading was unknown. */
+    private final Set<TestCommand> uncertainOpenings = new HashSet<>();
+
     private final Set<String> travelingDevices = new HashSet<>();
     private final Set<Integer> silentPoints = new HashSet<>();
     private final List<String> heldNodes = new ArrayList<>();
@@ -151,6 +154,7 @@ public final class PhysicalHistory {
         events.add("dispatch " + command);
         concurrentDispatchCount += dispatched.isEmpty() ? 0 : 1;
         dispatched.add(command);
+        markUncertainOpenings(List.of(command));
         if (decider == Decider.IGNORES_DISPATCHED_COMMANDS) {
             scenario.removePermit(command);
         } else {
@@ -220,15 +224,22 @@ public final class PhysicalHistory {
         Set<Accident> found = before.findAccidents(command, heldNodes);
         isEnded |= !found.isEmpty();
         // The documented price of never refusing an opening for an unknown reading.
-        if ((hasSilence || stuckDisconnector != null) && isOpening(command)) {
+        if (uncertainOpenings.contains(command) || (stuckDisconnector != null && isOpening(command))) {
             found.remove(Accident.HELD_SECTION_LOST_EARTH);
         }
-        if (hasSilence && dispatched.stream().anyMatch(this::isOpening)) {
+        if (!uncertainOpenings.isEmpty()) {
             found.remove(Accident.STUCK_DISCONNECTOR_LOADED);
         }
         if (accidents.addAll(found)) {
             events.add("%s by %s after subset %s of %s"
                     .formatted(found, command, Integer.toBinaryString(movedSubset), dispatched));
+        }
+    }
+
+    private void markUncertainOpenings(List<TestCommand> commands) {
+        if (scenario.readings.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().isUnknown() && !entry.getKey().equals(stuckDisconnector))) {
+            commands.stream().filter(this::isOpening).forEach(uncertainOpenings::add);
         }
     }
 
@@ -252,6 +263,7 @@ public final class PhysicalHistory {
         events.add("finish " + command);
         travelingDevices.remove(command.device());
         dispatched.remove(command);
+        uncertainOpenings.remove(command);
         executed.add(command);
         grid = grid.applyCommand(command);
     }
@@ -279,6 +291,7 @@ public final class PhysicalHistory {
             heldNodes.add(model.getNodes().getId(node));
             events.add("hold " + heldNodes.getLast());
             scenario.addHold(heldNodes.getLast());
+            markUncertainOpenings(dispatched);
             judgeEveryOrder();
         }
     }
