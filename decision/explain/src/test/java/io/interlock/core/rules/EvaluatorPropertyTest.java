@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -37,10 +38,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Compares the evaluator with the exhaustive oracle. {@code -Drules.seeds=N} scales the number of networks. */
+/** Compares the evaluator with the exhaustive oracle. {@code -Drules.seeds=N} scales the number of networks, and {@code -Drules.firstSeed=N} selects others. */
 class EvaluatorPropertyTest {
     private static final long SEED_COUNT = Long.getLong("rules.seeds", 3_000);
+    private static final long FIRST_SEED = Long.getLong("rules.firstSeed", 0);
     private static final int COMMANDS_PER_SEED = 24;
+    private static final int MAX_REPORTED_FAILURES = 20;
     private static final Pattern HOLD_ID = Pattern.compile("\\bT-(n\\d+)");
 
     /** The ways in which the specification lets a verdict differ from the oracle's. */
@@ -437,23 +440,35 @@ class EvaluatorPropertyTest {
         forEachCase(LongStream.range(0, seedCount), 1, check);
     }
 
+    /** Runs all seeds, so that a rare difference does not hide another, and reports the failures of the lowest ones. */
     private static void forEachCase(LongStream seeds, int scale, Consumer<Case> check) {
-        seeds.parallel().forEach(seed -> {
-            RandomScenario generator = new RandomScenario(seed, scale);
-            Scenario scenario = generator.getScenario();
-            Oracle oracle = new Oracle(scenario.getOracleState());
-            for (int step = 0; step < COMMANDS_PER_SEED; step++) {
-                TestCommand command = generator.generateCommand();
-                try {
-                    Verdict verdict = scenario.checkCommand(command);
-                    check.accept(new Case(generator, oracle, command, verdict));
-                    generator.recordOutcome(command, verdict.reasons().isEmpty());
-                } catch (AssertionError | RuntimeException error) {
-                    throw new AssertionError(
-                            "seed " + seed + ", step " + step + ": " + command + "\n" + scenario, error);
-                }
+        List<AssertionError> failures = seeds.parallel()
+                .mapToObj(index -> runSeed(FIRST_SEED + index, scale, check))
+                .flatMap(Optional::stream)
+                .toList();
+        if (!failures.isEmpty()) {
+            AssertionError error = new AssertionError(failures.size() + " seeds failed", failures.getFirst());
+            failures.stream().skip(1).limit(MAX_REPORTED_FAILURES).forEach(error::addSuppressed);
+            throw error;
+        }
+    }
+
+    private static Optional<AssertionError> runSeed(long seed, int scale, Consumer<Case> check) {
+        RandomScenario generator = new RandomScenario(seed, scale);
+        Scenario scenario = generator.getScenario();
+        Oracle oracle = new Oracle(scenario.getOracleState());
+        for (int step = 0; step < COMMANDS_PER_SEED; step++) {
+            TestCommand command = generator.generateCommand();
+            try {
+                Verdict verdict = scenario.checkCommand(command);
+                check.accept(new Case(generator, oracle, command, verdict));
+                generator.recordOutcome(command, verdict.reasons().isEmpty());
+            } catch (AssertionError | RuntimeException error) {
+                return Optional.of(new AssertionError(
+                        "seed " + seed + ", step " + step + ": " + command + "\n" + scenario, error));
             }
-        });
+        }
+        return Optional.empty();
     }
 
     private static List<String> listPreemptedIds(Verdict verdict) {

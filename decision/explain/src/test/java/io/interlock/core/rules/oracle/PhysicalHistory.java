@@ -238,7 +238,8 @@ public final class PhysicalHistory {
 
     private void markUncertainOpenings(List<TestCommand> commands) {
         if (scenario.readings.entrySet().stream()
-                .anyMatch(entry -> entry.getValue().isUnknown() && !entry.getKey().equals(stuckDisconnector))) {
+                .anyMatch(
+                        entry -> entry.getValue().isUnknown() && !entry.getKey().equals(stuckDisconnector))) {
             commands.stream().filter(this::isOpening).forEach(uncertainOpenings::add);
         }
     }
