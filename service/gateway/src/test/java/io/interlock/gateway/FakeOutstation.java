@@ -78,6 +78,10 @@ final class FakeOutstation implements ConnectionHandler {
         link.sendAsdu(asdu, process.getMonotonicTimeNs());
     }
 
+    boolean isWindowOpen() {
+        return link.isWindowOpen();
+    }
+
     boolean isStarted() {
         return link != null && link.isStarted();
     }

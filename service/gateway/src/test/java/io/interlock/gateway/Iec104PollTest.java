@@ -109,6 +109,22 @@ class Iec104PollTest extends AbstractIec104Test {
     }
 
     @Test
+    void acknowledgesAContradictedEventOnlyAfterTheCommitThatLogsIt() {
+        linkStation(Map.of());
+        leader.isCommitting = false;
+        station.sendEvent(AsduType.M_DP_TB_1, 1, DOUBLE_ON);
+        runForMs(2500);
+        assertThat(station.isWindowOpen()).isFalse();
+        assertThat(leader.listMessages(GatewayToReplica.UnconfirmedEventReport.class))
+                .contains(new GatewayToReplica.UnconfirmedEventReport("A", List.of(CLOSING_EVENT), true));
+
+        leader.sendMessage(
+                new ReplicaToGateway.BatchCommitted(leader.batches.getLast().batchId()));
+        runForMs(20);
+        assertThat(station.isWindowOpen()).isTrue();
+    }
+
+    @Test
     void followsAnEventThatOnlyTheOtherConnectionReceived() {
         linkStation(Map.of());
         relayEvents(CLOSING_EVENT);

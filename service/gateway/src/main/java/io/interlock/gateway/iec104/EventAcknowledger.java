@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
  * the station repeats the event on its next connection, whose polls may be answered from a stale cache.
  */
 final class EventAcknowledger {
-    /** By then a poll has normally confirmed the event, or else the leader has logged it. */
+    /** By then a poll has normally confirmed the event, which then needs no log entry. */
     private static final long REPORT_DELAY_NS = MILLISECONDS.toNanos(300);
 
     private static final long NO_FRAME = Long.MAX_VALUE;
@@ -82,7 +82,7 @@ final class EventAcknowledger {
         isAwaitingCommit = true;
         firstReportedFrameIndex = firstUnreportedFrameIndex;
         firstUnreportedFrameIndex = NO_FRAME;
-        monitors.forEach(StationMonitor::publishEvents);
+        monitors.forEach(StationMonitor::logEvents);
         reporter.runAfterCommit(
                 monitors.getFirst().getStation().getId(),
                 () -> connectionExecutor.execute(() -> {

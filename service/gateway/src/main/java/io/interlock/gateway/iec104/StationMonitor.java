@@ -128,17 +128,27 @@ final class StationMonitor {
 
     /** Shares the unconfirmed changes with the other gateways, and updates the alarm. Call it after each poll. */
     void publishEvents() {
+        publishEvents(false);
+    }
+
+    /** Has the leader log the unconfirmed changes, if there are any. */
+    void logEvents() {
+        publishEvents(hasUnconfirmedChange());
+    }
+
+    private void publishEvents(boolean mustBeLogged) {
         List<ObjectEvent> changes = new ArrayList<>();
         events.forEach((key, event) -> {
             if (event.isChange()) {
                 changes.add(new ObjectEvent(key.point(), key.address(), event.getRawValue()));
             }
         });
-        if (!changes.equals(publishedEvents)
+        if (mustBeLogged
+                || !changes.equals(publishedEvents)
                 || (isPublicationSuperseded && !Set.copyOf(changes).equals(Set.copyOf(otherGatewayEvents)))) {
             publishedEvents = changes;
             isPublicationSuperseded = false;
-            reporter.reportUnconfirmedEvents(station.getId(), changes);
+            reporter.reportUnconfirmedEvents(station.getId(), changes, mustBeLogged);
         }
         updateAlarm();
     }

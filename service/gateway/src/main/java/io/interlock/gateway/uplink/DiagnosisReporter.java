@@ -21,7 +21,7 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     private final LeaderChannel leader;
     private final Map<String, String> problemsByStation = new TreeMap<>();
     private final Map<String, String> proxyProblemsByStation = new TreeMap<>();
-    private final Map<String, GatewayToReplica.UnconfirmedEventReport> eventReportsByStation = new TreeMap<>();
+    private final Map<String, List<ObjectEvent>> eventsByStation = new TreeMap<>();
     private final Map<String, Consumer<ReplicaToGateway.UnconfirmedEvents>> eventListenersByStation =
             new ConcurrentHashMap<>();
     private boolean isProblemReportScheduled;
@@ -43,12 +43,12 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
         leader.getLoop().execute(() -> setProblem(proxyProblemsByStation, station, problem));
     }
 
-    public void reportUnconfirmedEvents(String station, List<ObjectEvent> events) {
+    public void reportUnconfirmedEvents(String station, List<ObjectEvent> events, boolean mustBeLogged) {
         leader.getLoop().execute(() -> {
-            var report = new GatewayToReplica.UnconfirmedEventReport(station, events);
+
             // An empty report is not repeated to a new leader, where it could erase a later one of another gateway.
-            eventReportsByStation.compute(station, (key, previous) -> events.isEmpty() ? null : report);
-            leader.sendToLeader(report);
+            eventsByStation.compute(station, (key, previous) -> events.isEmpty() ? null : events);
+            leader.sendToLeader(new GatewayToReplica.UnconfirmedEventReport(station, events, mustBeLogged));
         });
     }
 
@@ -64,14 +64,15 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     @Override
     public void onNewLeader() {
         sendProblems();
-        eventReportsByStation.values().forEach(leader::sendToLeader);
+        eventsByStation.forEach((station, events) ->
+                leader.sendToLeader(new GatewayToReplica.UnconfirmedEventReport(station, events, true)));
     }
 
     @Override
     public void onMessage(ReplicaToGateway message) {
         if (message instanceof ReplicaToGateway.UnconfirmedEvents unconfirmed) {
             if (!unconfirmed.isReplay()) {
-                eventReportsByStation.remove(unconfirmed.station());
+                eventsByStation.remove(unconfirmed.station());
             }
             eventListenersByStation
                     .getOrDefault(unconfirmed.station(), events -> {})

@@ -111,7 +111,14 @@ public sealed interface GatewayToReplica {
     @SinceLevel(2)
     record LinkProblemReport(Map<String, String> problemsByStation) implements GatewayToReplica {}
 
-    /** All changes that {@code station} has sent as events, and that no reply has confirmed. */
+    /**
+     * All changes that {@code station} has sent as events, and that no reply has confirmed.
+     *
+     * @param mustBeLogged true if the commit of the next batch must include them, because the gateway then acknowledges them
+     */
     @SinceLevel(2)
-    record UnconfirmedEventReport(String station, List<ObjectEvent> events) implements GatewayToReplica {}
+    record UnconfirmedEventReport(
+            String station,
+            List<ObjectEvent> events,
+            @SinceLevel(value = 3, omittable = true) boolean mustBeLogged) implements GatewayToReplica {}
 }

@@ -244,6 +244,7 @@ public final class GatewayEndpoint {
                         .describesState(StateSummary.of(leader.sequencer().getSpeculativeState()))) {
             return;
         }
+        leader.diagnoses().logEvents();
         List<StationReport> reports = leader.streams().selectReports(session.getGatewayId(), batch);
         TelemetryBatch telemetry = new TelemetryBatch(
                 session.getGatewayId(),
@@ -364,7 +365,7 @@ public final class GatewayEndpoint {
     private void checkSessions() {
         heartbeatsWithoutContact++;
         if (leadership != null) {
-            leadership.diagnoses().logPersistentEvents();
+
             leadership.activeGateways().updateSelections();
             if (!leadership.activeGateways().isAwaitingGateways()) {
                 leadership.proxyRequests().cancelAbandonedSelections();

@@ -27,8 +27,8 @@ final class StationDiagnoses {
     private final Map<String, GatewaySession> replayedSessionsByGateway = new TreeMap<>();
     private final Map<String, List<ObjectEvent>> eventsByStation = new TreeMap<>();
 
-    /** The events at the previous call of {@link #logPersistentEvents}, for each station that has unlogged ones. */
-    private final Map<String, Set<ObjectEvent>> previousEventsByStation = new TreeMap<>();
+    /** The stations whose logged events may be outdated, and whether to add the missing ones too. */
+    private final Map<String, Boolean> additionsByStation = new TreeMap<>();
 
     /** {@code sessions} is a live view of the connected gateways. */
     StationDiagnoses(Sequencer sequencer, Collection<GatewaySession> sessions) {
@@ -60,28 +60,34 @@ final class StationDiagnoses {
         if (sequencer.getSpeculativeState().getModel().getStations().findIndex(station) == IdIndex.ABSENT) {
             return;
         }
-        if (report.events().isEmpty()) {
-            eventsByStation.remove(station);
-            previousEventsByStation.remove(station);
-        } else {
-            eventsByStation.put(station, report.events());
-            previousEventsByStation.putIfAbsent(station, Set.of());
+        eventsByStation.compute(station, (key, previous) -> report.events().isEmpty() ? null : report.events());
+        if (report.mustBeLogged() || !getLoggedEvents(station).isEmpty()) {
+            additionsByStation.merge(station, report.mustBeLogged(), Boolean::logicalOr);
         }
-        // An outdated event would keep its point unknown after a restart, so it leaves the log at once.
-        logEvents(station, Set.of());
         var message = new ReplicaToGateway.UnconfirmedEvents(station, report.events(), false);
         sessions.stream().filter(session -> !session.equals(sender)).forEach(session -> session.sendMessage(message));
     }
 
-    /** Logs the events that are unconfirmed since the previous call. Call it every 100 ms. */
-    void logPersistentEvents() {
-        previousEventsByStation.entrySet().removeIf(entry -> {
-            Set<ObjectEvent> previous = entry.getValue();
-            Set<ObjectEvent> current = Set.copyOf(eventsByStation.getOrDefault(entry.getKey(), List.of()));
-            logEvents(entry.getKey(), previous);
-            entry.setValue(current);
-            return previous.containsAll(current);
+    /** Logs the events that gateways have asked for, and removes the outdated ones, in one entry. Call it before each batch. */
+    void logEvents() {
+        if (additionsByStation.isEmpty()) {
+            return;
+        }
+        Map<String, List<ObjectEvent>> changes = new TreeMap<>();
+        additionsByStation.forEach((station, addsEvents) -> {
+            Set<ObjectEvent> logged = Set.copyOf(getLoggedEvents(station));
+            List<ObjectEvent> events = eventsByStation.getOrDefault(station, List.of()).stream()
+                    .filter(event -> addsEvents || logged.contains(event))
+                    .limit(MAX_LOGGED_EVENTS)
+                    .toList();
+            if (!logged.equals(Set.copyOf(events))) {
+                changes.put(station, events);
+            }
         });
+        additionsByStation.clear();
+        if (!changes.isEmpty()) {
+            sequencer.submitReport(new EntryContent.UnconfirmedEvents(changes));
+        }
     }
 
     /** Sends all events once for each session. Call it before answering a gateway, which can then start data transfer. */
@@ -92,19 +98,11 @@ final class StationDiagnoses {
         }
     }
 
-    /** Reduces the logged events of {@code station} to the current ones, and adds those that are in {@code candidates}. */
-    private void logEvents(String station, Set<ObjectEvent> candidates) {
-        Set<ObjectEvent> logged = Set.copyOf(sequencer
+    private List<ObjectEvent> getLoggedEvents(String station) {
+        return sequencer
                 .getSpeculativeState()
                 .getSupervision()
                 .getEvidence(station)
-                .unconfirmedEvents());
-        List<ObjectEvent> events = eventsByStation.getOrDefault(station, List.of()).stream()
-                .filter(event -> logged.contains(event) || candidates.contains(event))
-                .limit(MAX_LOGGED_EVENTS)
-                .toList();
-        if (!logged.equals(Set.copyOf(events))) {
-            sequencer.submitReport(new EntryContent.UnconfirmedEvents(station, events));
-        }
+                .unconfirmedEvents();
     }
 }

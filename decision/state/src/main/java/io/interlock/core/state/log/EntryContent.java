@@ -100,9 +100,9 @@ public sealed interface EntryContent {
     @SinceLevel(2)
     record Relay(String gateway, RelayedCommand command) implements EntryContent {}
 
-    /** Replaces the events of an IEC 104 station that no poll confirms. */
+    /** Replaces the events of IEC 104 stations that no poll has confirmed. */
     @SinceLevel(3)
-    record UnconfirmedEvents(String station, List<ObjectEvent> events) implements EntryContent {}
+    record UnconfirmedEvents(Map<String, List<ObjectEvent>> eventsByStation) implements EntryContent {}
 
     /** The findings of a scan that differ from the previous ones, and the alarms that follow.
      *

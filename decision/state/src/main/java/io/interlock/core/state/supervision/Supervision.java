@@ -195,7 +195,9 @@ public final class Supervision {
     }
 
     public void storeUnconfirmedEvents(EntryContent.UnconfirmedEvents content) {
-        evidence.setValue(content.station(), getEvidence(content.station()).withUnconfirmedEvents(content.events()));
+        content.eventsByStation()
+                .forEach((station, events) ->
+                        evidence.setValue(station, getEvidence(station).withUnconfirmedEvents(events)));
     }
 
     public void applySetups(EntryContent.Setups content, NetworkTables tables, Transaction transaction) {
