@@ -1,5 +1,6 @@
 package io.interlock.core.prover;
 
+import io.interlock.core.kernel.logic.Frame;
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
 
 import io.interlock.core.kernel.logic.Atom;
@@ -29,12 +30,17 @@ final class Bounds {
     private final Truth possibleBound;
 
     private final Map<Literal, Attempt> literalAttempts = new HashMap<>();
+    private final Map<Frame, SearchGraph> certainGraphs = new HashMap<>();
+    private final Map<Frame, SearchGraph> possibleGraphs = new HashMap<>();
     private final Map<Domain, Attempt> domainAttempts = new HashMap<>();
 
     /** The state of the search for the step that refutes one literal or lists one domain. */
     static final class Attempt {
         long stepLimit;
         boolean isComplete;
+
+        @Nullable
+        PathSearch search;
 
         @Nullable
         Step step;
@@ -69,25 +75,32 @@ final class Bounds {
         return literalAttempts.computeIfAbsent(literal, unused -> new Attempt());
     }
 
+    /** A refutation counts only once {@code stepLimit} covers its check, so that a smaller one is preferred. */
     void searchLiteral(Literal literal, Attempt attempt, long stepLimit, Budget budget) {
         if (attempt.isComplete || attempt.stepLimit >= stepLimit) {
             return;
         }
         Atom atom = literal.atom();
-        // Without sensors or earthing switches in the model, the few targets are a cheaper origin than the start.
-        boolean isCutFromTarget = stepLimit > FIRST_STEP_LIMIT
-                && !atom.isConnection()
-                && budget.checkCut(worlds, List.of(), new Step.Cut(atom, true), stepLimit) == Truth.TRUE;
-        PathFinder.Result result = isCutFromTarget
-                ? new PathFinder.Result(PathFinder.Outcome.TARGET_EXHAUSTED)
-                : budget.findPath(worlds, atom, literal.isPositive() ? possibleBound : Truth.TRUE, stepLimit);
-        attempt.stepLimit = stepLimit;
-        attempt.isComplete = result.outcome() != PathFinder.Outcome.LIMIT_REACHED;
-        if (attempt.isComplete && result.isFound() != literal.isPositive()) {
-            attempt.step = result.isFound()
-                    ? new Step.Path(atom, result.edges())
-                    : new Step.Cut(atom, result.outcome() == PathFinder.Outcome.TARGET_EXHAUSTED);
+        if (attempt.search == null) {
+            attempt.search = getGraph(atom.frame(), literal.isPositive() ? possibleBound : Truth.TRUE).startSearch(atom);
         }
+        PathFinder.Outcome outcome = attempt.search.advanceTo(Math.min(stepLimit, attempt.search.getVisitCount() + budget.requireVisits()));
+        if (outcome == PathFinder.Outcome.LIMIT_REACHED) {
+            budget.requireSteps();
+        } else if ((outcome == PathFinder.Outcome.FOUND) == literal.isPositive()) {
+            attempt.isComplete = true;
+        } else if (isExact() || attempt.search.getProofSize() <= stepLimit) {
+            attempt.isComplete = true;
+            attempt.step = literal.isPositive()
+                    ? new Step.Cut(atom, outcome == PathFinder.Outcome.TARGET_EXHAUSTED)
+                    : new Step.Path(atom, attempt.search.getResult().edges());
+        }
+        attempt.stepLimit = stepLimit;
+    }
+
+    private SearchGraph getGraph(Frame frame, Truth bound) {
+        return (bound == Truth.TRUE ? certainGraphs : possibleGraphs)
+                .computeIfAbsent(frame, unused -> new SearchGraph(workspace, worlds, frame, bound));
     }
 
     Attempt searchDomain(Domain domain, long stepLimit, Budget budget) {

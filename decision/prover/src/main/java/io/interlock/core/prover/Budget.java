@@ -57,10 +57,15 @@ final class Budget {
         return remainingSteps;
     }
 
+    /** As {@link #requireSteps}, in nodes of an {@link Exploration}. */
+    long requireVisits() {
+        return Workspace.VISITS_PER_STEP * (Math.min(requireSteps(), Integer.MAX_VALUE) + 4L);
+    }
+
     /** The outcome is LIMIT_REACHED only if the search needs more than {@code maxSteps}. */
     PathFinder.Result findPath(WorldSet worlds, Atom atom, Truth bound, long maxSteps) {
         PathFinder.Result result =
-                workspace.pathFinder().findPath(worlds, atom, bound, Math.min(maxSteps, requireSteps()));
+                workspace.pathFinder().findPath(worlds, atom, bound, Math.min(maxSteps, requireVisits()));
         requireSteps();
         return result;
     }

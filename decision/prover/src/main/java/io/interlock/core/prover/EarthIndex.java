@@ -1,81 +1,93 @@
 package io.interlock.core.prover;
 
-import io.interlock.core.kernel.logic.Atom;
-import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.Truth;
-import io.interlock.core.kernel.logic.WorldSet;
+import java.util.BitSet;
 import io.interlock.core.kernel.network.Facts;
-import io.interlock.core.kernel.network.NetworkState;
-import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.SwitchKind;
+import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.List;
-import java.util.stream.IntStream;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.network.NetworkState;
 import org.jspecify.annotations.Nullable;
-
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.logic.WorldSet;
 /** Tracks the few nodes that have an earth, so that a search can start from them and need not flood a live grid. */
 final class EarthIndex {
     private final NetworkState state;
     private final GridModel model;
-    private final IntSet closedDevices = new IntOpenHashSet();
-    private final IntSet uncertainDevices = new IntOpenHashSet();
+    private final SearchGuide guide;
+    /** The earthing switches that read CLOSED, did so before they turned unknown, or have a permit. */
+    private final BitSet closedDevices = new BitSet();
+    /** The other earthing switches that are unknown. */
+    private final BitSet uncertainDevices = new BitSet();
+
+    private int closedCount;
+    private int uncertainCount;
     private long changeCount = Integer.MIN_VALUE;
 
-    EarthIndex(NetworkState state) {
+    EarthIndex(NetworkState state, SearchGuide guide) {
         this.state = state;
+        this.guide = guide;
         model = state.getModel();
     }
 
-    /** Returns the nodes that are certainly targets of the earth {@code atom}, or null if there may be too many. */
+    /** Returns a superset of the nodes that certainly have an earth in {@code frame}, or null if there are too many. */
     @Nullable
-    IntList listTargets(WorldSet worlds, Atom atom, long maxCount) {
+    IntList listCandidates(WorldSet worlds, Frame frame, long maxCount) {
         if (!state.replayChanges(changeCount, this::updateKey)) {
-            IntStream.range(0, model.getSwitchCount()).forEach(this::updateKey);
+            guide.getEarthingSwitches().forEach(this::updateDevice);
         }
         changeCount = state.getChangeCount();
-        boolean includesUncertain =
-                (atom.frame().mode() != Mode.WORLD && atom.frame().mode() != Mode.CERTAIN)
-                        || worlds.getFacts().substitution() == Facts.Substitution.UNKNOWN_POINTS_ACTIVE;
+        boolean includesUncertain = (frame.mode() != Mode.WORLD && frame.mode() != Mode.CERTAIN)
+                || worlds.getFacts().substitution() == Facts.Substitution.UNKNOWN_POINTS_ACTIVE;
         if (worlds.getFacts().replacedKey() >= state.getNodeKey(0)
-                || closedDevices.size()
-                                + state.getEarthedNodes().size()
-                                + (includesUncertain ? uncertainDevices.size() : 0)
-                        > maxCount) {
+                || closedCount + state.getEarthedNodes().size() + (includesUncertain ? uncertainCount : 0) > maxCount) {
             return null;
         }
         IntList nodes = new IntArrayList(state.getEarthedNodes());
-        for (IntCollection points :
-                List.of(closedDevices, includesUncertain ? uncertainDevices : worlds.listAssignedPoints())) {
-            points.forEach(point -> nodes.add(model.getNode1(point)));
+        addNodes(closedDevices, nodes);
+        if (includesUncertain) {
+            addNodes(uncertainDevices, nodes);
         }
-        for (Frame.FixedPosition position = atom.frame().positions(); position != null; position = position.next()) {
-            if (position.isClosed()) {
-                nodes.add(model.getNode1(position.device()));
-            }
+        IntList points = worlds.listAssignedPoints();
+        if (worlds.getFacts().replacedKey() != IdIndex.ABSENT) {
+            points.add(worlds.getFacts().replacedKey());
         }
-        nodes.removeIf(node -> !worlds.isTarget(atom, node, Truth.TRUE));
-        nodes.sort(null);
+        for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
+            points.add(position.device());
+        }
+        points.forEach(point -> nodes.add(model.getNode1(point)));
         return nodes;
     }
 
-    private void updateKey(int key) {
-        if (model.isSwitch(key) && model.getSwitchKind(key) == SwitchKind.EARTHING_SWITCH) {
-            Reading reading = state.getReading(key);
-            boolean mayReadClosed = reading == Reading.CLOSED
-                    || !state.getOutstanding(key).isEmpty()
-                    || (reading.isUnknown()
-                            && state.getRetainedReadings().findReading(key, Long.MIN_VALUE) == Reading.CLOSED);
-            closedDevices.remove(key);
-            uncertainDevices.remove(key);
-            if (mayReadClosed || reading.isUnknown()) {
-                (mayReadClosed ? closedDevices : uncertainDevices).add(key);
-            }
+    private void addNodes(BitSet devices, IntList nodes) {
+        for (int device = devices.nextSetBit(0); device >= 0; device = devices.nextSetBit(device + 1)) {
+            nodes.add(model.getNode1(device));
         }
+    }
+
+    private void updateKey(int key) {
+        if (model.isSwitch(key) && model.getNode2(key) == IdIndex.ABSENT) {
+            updateDevice(key);
+        }
+    }
+
+    private void updateDevice(int device) {
+        int status = state.getStatus(device);
+        boolean mayReadClosed = (status & (Status.ACTIVE | Status.PERMITS)) != 0
+                || (status != 0 && state.getRetainedReadings().findReading(device, Long.MIN_VALUE) == Reading.CLOSED);
+        closedCount += setMember(closedDevices, device, mayReadClosed);
+        uncertainCount += setMember(uncertainDevices, device, status != 0 && !mayReadClosed);
+    }
+
+    /** Returns the change in the size of {@code set}. */
+    private static int setMember(BitSet set, int device, boolean isMember) {
+        if (set.get(device) == isMember) {
+            return 0;
+        }
+        set.flip(device);
+        return isMember ? 1 : -1;
     }
 }

@@ -80,6 +80,7 @@ final class FormulaTree {
     private boolean evaluateIn(Bounds scope) {
         long stepLimit = Bounds.FIRST_STEP_LIMIT;
         while (root.evaluateWithin(scope, stepLimit) == Truth.UNCERTAIN) {
+            budget.requireSteps();
             stepLimit *= Bounds.LIMIT_FACTOR;
         }
         return root.value == Truth.TRUE;

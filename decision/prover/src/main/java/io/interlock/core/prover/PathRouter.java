@@ -83,15 +83,12 @@ record PathRouter(List<Literal> literals, Budget budget) {
         IntPredicate isAllowed = region::contains;
         if (workspace.getStepCount() - firstStep > REGION_STEPS) {
             IntSet excluded = new IntOpenHashSet();
-            barrier.nodes()
-                    .forEach(node -> workspace
-                            .pathFinder()
-                            .visitCertainNeighborhood(worlds, frame, node, CERTAIN_PATH_STEPS, excluded::add));
+            barrier.nodes().forEach(node -> excluded.addAll(workspace.pathFinder().listCertainNeighborhood(worlds, frame, node, CERTAIN_PATH_STEPS)));
             isAllowed =
                     node -> !excluded.contains(node) && !worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE);
         }
         PathFinder.Result path =
-                workspace.pathFinder().findPath(worlds, atom, Truth.UNCERTAIN, budget.requireSteps(), isAllowed);
+                workspace.pathFinder().findPathWithin(worlds, atom, budget.requireVisits(), isAllowed);
         budget.requireSteps();
         return path;
     }

@@ -1,16 +1,58 @@
 package io.interlock.core.prover;
 
+import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.WorkMeter;
-import io.interlock.core.kernel.network.NetworkState;
+/** What the searches on one state share. Not thread-safe. */
+public final class Workspace {
+    /** An {@link Exploration} visits this many nodes in the time that the kernel needs for one. */
+    static final int VISITS_PER_STEP = 4;
 
-/** The graph searches of one thread, whose arrays are as large as the model. */
-public record Workspace(Traversal traversal, PathFinder pathFinder, WorkMeter meter) {
+    private static final int VISITS_PER_CHARGE = 4 * VISITS_PER_STEP;
+
+    private final Traversal traversal;
+    private final EarthIndex earthIndex;
+    private final SearchGuide guide;
+    private final WorkMeter meter;
+    private int unchargedVisitCount;
+
     public Workspace(NetworkState state, SearchGuide guide, WorkMeter meter) {
-        this(new Traversal(state.getModel(), meter), new PathFinder(state, guide, meter), meter);
+        this.guide = guide;
+        this.meter = meter;
+        traversal = new Traversal(state.getModel(), meter);
+        earthIndex = new EarthIndex(state, guide);
+    }
+
+    public Traversal traversal() {
+        return traversal;
+    }
+
+    public PathFinder pathFinder() {
+        return new PathFinder(this);
     }
 
     public long getStepCount() {
         return meter.getStepCount();
+    }
+
+    EarthIndex earthIndex() {
+        return earthIndex;
+    }
+
+    SearchGuide guide() {
+        return guide;
+    }
+
+    WorkMeter meter() {
+        return meter;
+    }
+
+    void addVisits(int count) {
+        unchargedVisitCount += count;
+        if (unchargedVisitCount >= VISITS_PER_CHARGE) {
+            int stepCount = unchargedVisitCount / VISITS_PER_STEP;
+            unchargedVisitCount = 0;
+            meter.addSteps(stepCount);
+        }
     }
 }

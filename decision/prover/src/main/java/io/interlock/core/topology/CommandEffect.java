@@ -148,7 +148,7 @@ public final class CommandEffect {
     }
 
     private IntList listSide(ColorFact fact, int terminal) {
-        return state.listRegion(open.getFrame(fact), terminal, Feature.NONE);
+        return open.getGraph(fact).listComponent(terminal);
     }
 
     private SectionSet collectSections(IntList nodes) {

@@ -1,5 +1,8 @@
 package io.interlock.core.topology;
 
+import io.interlock.core.prover.PathFinder;
+import io.interlock.core.prover.PathSearch;
+import io.interlock.core.prover.SearchGraph;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 
 import io.interlock.core.kernel.logic.Atom;
@@ -25,9 +28,7 @@ final class LocalColoring extends ColorEvidence {
     private final int device;
     private final boolean isClosed;
     private final IntSet deadSensorNodes;
-    private final Map<Question, Boolean> valuesByQuestion = new HashMap<>();
-
-    private record Question(ColorFact fact, int node) {}
+    private final Map<ColorFact, SearchGraph> graphs = new EnumMap<>(ColorFact.class);
 
     LocalColoring(TopologyState state, int device, boolean isClosed, IntSet deadSensorNodes) {
         this.state = state;
@@ -49,8 +50,9 @@ final class LocalColoring extends ColorEvidence {
             boolean hasFact(ColorFact fact, int node) {
                 Int2ObjectMap<Boolean> known = values.computeIfAbsent(fact, unused -> new Int2ObjectOpenHashMap<>());
                 if (!known.containsKey(node)) {
-                    Boolean value = searchFact(fact, node);
-                    state.getWorkspace().pathFinder().forEachVisitedNode(visited -> known.put(visited, value));
+                    PathSearch search = createGraph(fact).startSearch(createAtom(fact, node));
+                    Boolean value = search.advanceTo(Long.MAX_VALUE) == PathFinder.Outcome.FOUND;
+                    search.listReachedNodes().forEach(reached -> known.put(reached, value));
                 }
                 return known.get(node);
             }
@@ -59,20 +61,20 @@ final class LocalColoring extends ColorEvidence {
 
     @Override
     boolean hasFact(ColorFact fact, int node) {
-        return valuesByQuestion.computeIfAbsent(new Question(fact, node), unused -> searchFact(fact, node));
+        return getGraph(fact).startSearch(createAtom(fact, node)).advanceTo(Long.MAX_VALUE) == PathFinder.Outcome.FOUND;
     }
 
-    private boolean searchFact(ColorFact fact, int node) {
-        Frame frame = getFrame(fact);
+    /** Returns the graph in which {@code fact} spreads, with the searches so far. */
+    SearchGraph getGraph(ColorFact fact) {
+        return graphs.computeIfAbsent(fact, this::createGraph);
+    }
 
-        return state.getWorkspace()
-                .pathFinder()
-                .findPath(
-                        worlds,
-                        new Atom(frame, node, fact.features, IdIndex.ABSENT, getIgnoredNodes(fact)),
-                        Truth.TRUE,
-                        Long.MAX_VALUE)
-                .isFound();
+    private SearchGraph createGraph(ColorFact fact) {
+        return new SearchGraph(state.getWorkspace(), worlds, getFrame(fact), Truth.TRUE);
+    }
+
+    private Atom createAtom(ColorFact fact, int node) {
+        return new Atom(getFrame(fact), node, fact.features, IdIndex.ABSENT, getIgnoredNodes(fact));
     }
 
     /** A source explains a live sensor, but not an unknown one. */

@@ -31,7 +31,7 @@ public final class TopologyState extends NetworkState {
     public TopologyState(GridModel model) {
         super(model);
         kernel = new Kernel(this);
-        guide = new SearchGuide(model);
+        guide = new SearchGuide(model, new Facts(this).getFeatureIndex());
     }
 
     private TopologyState(TopologyState original) {

@@ -39,7 +39,7 @@ public enum View {
                 .toArray(Truth[]::new);
     }
 
-    Truth getValue(int kindOrdinal) {
+    public Truth getValue(int kindOrdinal) {
         return valuesByKind[kindOrdinal];
     }
 

@@ -54,6 +54,10 @@ public final class WorldSet {
         return new WorldSet(facts, Int2ObjectMaps.emptyMap(), selection);
     }
 
+    public boolean hasAssumptions() {
+        return selection != null || !assignment.isEmpty();
+    }
+
     public IntList listAssignedPoints() {
         return new IntArrayList(assignment.keySet());
     }

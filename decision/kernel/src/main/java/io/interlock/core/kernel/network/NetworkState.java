@@ -218,7 +218,8 @@ public class NetworkState {
         return statuses.length - 1;
     }
 
-    final int getStatus(int key) {
+    /** Only an untrusted search may read this. A proof reads through {@link Facts}. */
+    public final int getStatus(int key) {
         return statuses[key];
     }
 
