@@ -107,9 +107,14 @@ final class ProofForger implements Prover {
     private void addCase(Solution.Witness witness, Claim claim, List<Step> steps, int splitDepth) {
         if (splitDepth > 0) {
             steps.add(
-                    random.nextBoolean()
-                            ? new Step.PointSplit(selectPoint(witness))
-                            : new Step.DisjunctionSplit(IntArrayList.toList(random.ints(random.nextInt(3), 0, 2))));
+                    switch (random.nextInt(3)) {
+                        case 0 -> new Step.PointSplit(selectPoint(witness));
+                        case 1 ->
+                            new Step.AtomSplit(witness.literals()
+                                    .get(random.nextInt(witness.literals().size()))
+                                    .atom());
+                        default -> new Step.DisjunctionSplit(IntArrayList.toList(random.ints(random.nextInt(3), 0, 2)));
+                    });
             for (int index = 0; index < 2; index++) {
                 addCase(witness, claim, steps, splitDepth - 1);
             }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.prover.FormulaTree.Node;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * a world with the literals that it requires. If the formula is false there, a disjunction that the world violates is split.
  */
 final class CaseSearch {
+    /** From the round with this limit on, each round is followed by a search for a {@linkplain #refuteLocally local proof}. */
+    private static final int MIN_LOCAL_PROOF_VISITS = 128;
 
     private final Bounds bounds;
     private final Budget budget;
@@ -36,6 +40,8 @@ final class CaseSearch {
 
     private final Map<IntSet, Bounds> worldsByActivePoints = new HashMap<>();
     private Solution.@Nullable Witness witness;
+    /** The step count at which the current search for a local proof ends. */
+    private long localProofEndStep;
 
     /** {@code steps} end a case, provided that it has the current operands of {@code splits}. */
     private record Refutation(List<Step> steps, Set<Node> splits) {}
@@ -59,13 +65,25 @@ final class CaseSearch {
 
     /** Returns null after it has found the {@link #witness}. */
     private @Nullable Refutation refuteCase(int depth) {
-        Set<Node> splits = new HashSet<>();
-        budget.requireSteps();
-        if (tree.isRefuted()) {
-            tree.collectRefutation(commonSteps, splits);
-            return new Refutation(List.of(new Step.Contradiction()), splits);
+        // All searches advance in rounds with a growing limit, so no dead end waits for a search of the whole grid.
+        tree.enterCase();
+        for (long visitLimit = Bounds.FIRST_VISIT_LIMIT; ; visitLimit *= Bounds.LIMIT_FACTOR) {
+            budget.requireSteps();
+            Truth value = tree.evaluateCase(visitLimit);
+            if (value == Truth.FALSE) {
+                return endCase();
+            } else if (value == Truth.TRUE) {
+                break;
+            } else if (visitLimit >= MIN_LOCAL_PROOF_VISITS) {
+                localProofEndStep = budget.getUsedSteps() + 2 * visitLimit;
+                Refutation refutation = refuteLocally(depth, visitLimit);
+                if (refutation != null) {
+                    return refutation;
+                }
+                tree.enterCase();
+            }
         }
-        switch (solveLiterals(tree.getRequiredLiterals().keySet(), depth)) {
+        switch (solveLiterals(tree.listRequiredLiterals(), depth)) {
             case ConjunctionSolver.Satisfied(IntList activePoints) -> {
                 Node violated = tree.findViolatedNode(worldsByActivePoints.computeIfAbsent(
                         new IntOpenHashSet(activePoints), unused -> bounds.restrictToWorld(activePoints)));
@@ -74,20 +92,55 @@ final class CaseSearch {
                     return null;
                 }
                 // A violated literal is one that a newly expanded part requires.
-                return violated.getOperands().isEmpty() ? refuteCase(depth) : splitDisjunction(violated, depth);
+                return violated.getOperands().isEmpty()
+                        ? refuteCase(depth)
+                        : splitDisjunction(violated, depth, this::refuteCase);
             }
-            case ConjunctionSolver.Refuted(Set<Literal> core, List<Step> steps) -> {
-                tree.getRequiredLiterals().forEach((literal, node) -> {
-                    if (core.contains(literal)) {
-                        node.collectPremises(commonSteps, splits);
-                    }
-                });
-                return new Refutation(steps, splits);
+            case ConjunctionSolver.Refuted refuted -> {
+                return endCase(refuted);
             }
         }
     }
 
-    private ConjunctionSolver.Result solveLiterals(Set<Literal> literals, int depth) {
+    /**
+     * Looks for a proof without a search of more than {@code visitLimit} nodes: where a path may lead anywhere, the other
+     * literals of a case often confine it. It splits the undecided disjunctions, and builds no world.
+     */
+    private @Nullable Refutation refuteLocally(int depth, long visitLimit) {
+        Truth value = tree.evaluateCase(visitLimit);
+        if (value != Truth.UNCERTAIN || budget.getUsedSteps() > localProofEndStep) {
+            return value == Truth.FALSE ? endCase() : null;
+        }
+        List<Literal> paths = tree.listUndecidedPaths();
+        ConjunctionSolver.Refuted refuted = paths.isEmpty()
+                ? null
+                : new ConjunctionSolver(tree.listRequiredLiterals(), budget)
+                        .findBlockedPath(bounds.getWorlds(), paths, visitLimit);
+        if (refuted != null) {
+            return endCase(refuted);
+        }
+        Node disjunction = tree.findSmallestDisjunction();
+        return disjunction == null
+                ? null
+                : splitDisjunction(disjunction, depth, caseDepth -> {
+                    tree.enterCase();
+                    return refuteLocally(caseDepth, visitLimit);
+                });
+    }
+
+    private Refutation endCase() {
+        Set<Node> splits = new HashSet<>();
+        tree.collectRefutation(commonSteps, splits);
+        return new Refutation(List.of(new Step.Contradiction()), splits);
+    }
+
+    private Refutation endCase(ConjunctionSolver.Refuted refuted) {
+        Set<Node> splits = new HashSet<>();
+        tree.collectPremises(refuted.core(), commonSteps, splits);
+        return new Refutation(refuted.steps(), splits);
+    }
+
+    private ConjunctionSolver.Result solveLiterals(List<Literal> literals, int depth) {
         budget.addSteps(literals.size() + lemmas.size());
         for (ConjunctionSolver.Refuted lemma : lemmas) {
             if (literals.containsAll(lemma.core())) {
@@ -95,8 +148,7 @@ final class CaseSearch {
                 return lemma;
             }
         }
-        ConjunctionSolver.Result result =
-                new ConjunctionSolver(List.copyOf(literals), budget).solveIn(bounds.getWorlds(), depth);
+        ConjunctionSolver.Result result = new ConjunctionSolver(literals, budget).solveIn(bounds.getWorlds(), depth);
         if (result instanceof ConjunctionSolver.Refuted refuted) {
             lemmas.add(refuted);
         }
@@ -104,13 +156,14 @@ final class CaseSearch {
     }
 
     /** A refutation of one case that does not rely on the split replaces it. */
-    private @Nullable Refutation splitDisjunction(Node disjunction, int depth) {
+    private @Nullable Refutation splitDisjunction(
+            Node disjunction, int depth, IntFunction<@Nullable Refutation> refuteOperand) {
         Budget.requireDepth(depth);
         Refutation combined = new Refutation(
                 new ArrayList<>(List.of(new Step.DisjunctionSplit(disjunction.listOperandIndices()))), new HashSet<>());
         for (Node operand : disjunction.getOperands()) {
             disjunction.selectOperand(operand);
-            Refutation refutation = refuteCase(depth + 1);
+            Refutation refutation = refuteOperand.apply(depth + 1);
             disjunction.selectOperand(null);
             if (refutation == null || !refutation.splits().contains(disjunction)) {
                 return refutation;

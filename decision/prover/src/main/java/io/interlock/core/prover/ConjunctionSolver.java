@@ -7,6 +7,8 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -21,11 +23,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether one world satisfies literals of which the {@link Bounds} refute none. It routes a path for each
- * positive literal, and checks the negative ones. If that fails, it looks for a path that the other literals block, and
- * then splits on a point.
+ * positive literal, and checks the negative ones. If that fails, it looks for a path that the other literals block. Then
+ * it splits on whether a path reaches a node at which it collides with another, or else on a point.
+ *
+ * <p>The split on collisions is conflict-based search (Sharon et al., 2015), with the preference for collisions that a
+ * path cannot avoid (Boyarski et al., 2015). It departs from both in seeking any solution, depth first, and in using
+ * disjoint cases, which a proof needs.
  */
 final class ConjunctionSolver {
-    private static final int SHORT_SEARCH_STEPS = Bounds.FIRST_STEP_LIMIT * Bounds.LIMIT_FACTOR;
+    static final int SHORT_SEARCH_STEPS = 48;
+
+    private static final int STEP_LIMIT_FACTOR = 8;
+    private static final int LOCAL_SEARCH_STEPS = SHORT_SEARCH_STEPS * STEP_LIMIT_FACTOR;
+    /** Of a longer list of collisions, only this many at each end are tested for being unavoidable. */
+    private static final int MAX_TESTED_COLLISIONS = 4;
+    /** Every split on an atom adds a literal, whose cost grows with their square. */
+    private static final int MAX_LITERAL_COUNT = 32;
 
     private final List<Literal> literals;
     private final List<Literal> positives = new ArrayList<>();
@@ -64,36 +77,34 @@ final class ConjunctionSolver {
     private @Nullable Result solveWithin(WorldSet worlds, int depth, int closeLimit) {
         Budget.requireDepth(depth);
         budget.addSteps((long) literals.size() * literals.size());
-        Refuted refuted = findBlockedPath(worlds, positives, SHORT_SEARCH_STEPS);
-        refuted = refuted == null && !worlds.listAssignedPoints().isEmpty() ? findForbiddenPath(worlds) : refuted;
+        Refuted refuted = worlds.listAssignedPoints().isEmpty() ? null : findForbiddenPath(worlds);
         if (refuted != null) {
             return refuted;
         }
         List<Literal> uncertain = new ArrayList<>(positives);
         uncertain.removeIf(literal -> isImplied(literal.atom(), worlds)
-                || budget.findPath(worlds, literal.atom(), Truth.TRUE, PathRouter.CERTAIN_PATH_STEPS)
+                || budget.findPath(worlds, literal.atom(), Truth.TRUE, PathRouter.CERTAIN_PATH_VISITS)
                         .isFound());
-        IntList points = new IntArrayList();
-        if (router.closePaths(worlds, uncertain, false, points) == null && satisfiesNegatives(worlds, points)) {
-            return new Satisfied(points);
+        refuted = findBlockedPath(worlds, uncertain, SHORT_SEARCH_STEPS);
+        if (refuted != null) {
+            return refuted;
         }
-        int splitPoint = points.isEmpty() ? IdIndex.ABSENT : points.getInt(0);
-        Literal blocked = null;
-        for (int attempt = 0; attempt == 0 || (attempt == 1 && blocked != null && !points.isEmpty()); attempt++) {
-            if (blocked != null) {
-                uncertain.remove(blocked);
-                uncertain.addFirst(blocked);
-            }
+        IntList points = new IntArrayList();
+        Literal blocked = router.closePaths(worlds, uncertain, points);
+        if (blocked != null && !points.isEmpty()) {
+            uncertain.remove(blocked);
+            uncertain.addFirst(blocked);
             points.clear();
-            blocked = router.closePaths(worlds, uncertain, true, points);
-            if (blocked == null && satisfiesNegatives(worlds, points)) {
-                return new Satisfied(points);
-            }
-            splitPoint = points.isEmpty() ? splitPoint : points.getInt(0);
+            blocked = router.closePaths(worlds, uncertain, points);
+        }
+        Refuted violation =
+                blocked != null || points.isEmpty() ? null : findForbiddenPath(worlds.withValues(points, true));
+        if (blocked == null && violation == null) {
+            return new Satisfied(points);
         }
         refuted = blocked != null && points.isEmpty()
                 ? findBlockedPath(worlds, List.of(blocked), Long.MAX_VALUE)
-                : findBlockedPath(worlds, positives, PathRouter.CERTAIN_PATH_STEPS);
+                : findBlockedPath(worlds, positives, LOCAL_SEARCH_STEPS);
         if (refuted != null) {
             return refuted;
         }
@@ -101,7 +112,76 @@ final class ConjunctionSolver {
         if (framePoint != IdIndex.ABSENT) {
             return splitAt(worlds, framePoint, depth, closeLimit + 1);
         }
-        return closeLimit == 0 ? null : splitAt(worlds, splitPoint, depth, closeLimit);
+        Atom collision = blocked == null || literals.size() >= MAX_LITERAL_COUNT
+                ? null
+                : selectCollision(worlds, blocked.atom(), points);
+        if (collision != null) {
+            return splitOn(worlds, collision, depth, closeLimit);
+        }
+        return closeLimit == 0 ? null : splitAt(worlds, selectPoint(worlds, points, violation), depth, closeLimit);
+    }
+
+    /** Returns the first of {@code points} that the forbidden path of {@code violation}, if any, uses. */
+    private static int selectPoint(WorldSet worlds, IntList points, @Nullable Refuted violation) {
+        if (violation != null && violation.steps().getFirst() instanceof Step.Path path) {
+            Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
+            for (int edge : path.edges().toIntArray()) {
+                if (worlds.getEdgeValue(path.atom().frame(), edge) == Truth.UNCERTAIN) {
+                    return adjacency.getElement(edge);
+                }
+            }
+        }
+        if (points.isEmpty()) {
+            throw new Budget.ExhaustedException();
+        }
+        return points.getInt(0);
+    }
+
+    /** Returns the connection of the start of {@code blocked} to a collision with {@code points}, if one is undecided. */
+    private @Nullable Atom selectCollision(WorldSet worlds, Atom blocked, IntList points) {
+        List<Atom> candidates = new ArrayList<>();
+        router.listCollisions(worlds, blocked, points).forEach(node -> {
+            Atom atom = new Atom(blocked.frame(), node, Feature.NONE, blocked.start(), null)
+                    .withStart(blocked.frame(), node);
+            if (!literals.contains(new Literal(atom, true)) && !literals.contains(new Literal(atom, false))) {
+                candidates.add(atom);
+            }
+        });
+        for (int index = 0; index < candidates.size(); index++) {
+            if ((index < MAX_TESTED_COLLISIONS || index >= candidates.size() - MAX_TESTED_COLLISIONS)
+                    && addLiteral(candidates.get(index), false)
+                                    .findBlockedPath(worlds, List.of(new Literal(blocked, true)), LOCAL_SEARCH_STEPS)
+                            != null) {
+                return candidates.get(index);
+            }
+        }
+        return candidates.isEmpty() ? null : candidates.getFirst();
+    }
+
+    private ConjunctionSolver addLiteral(Atom atom, boolean isPositive) {
+        List<Literal> extended = new ArrayList<>(literals);
+        extended.add(new Literal(atom, isPositive));
+        return new ConjunctionSolver(extended, budget);
+    }
+
+    /** A refutation of one case that does not rely on its literal replaces the split. */
+    private @Nullable Result splitOn(WorldSet worlds, Atom atom, int depth, int closeLimit) {
+        Set<Literal> core = new HashSet<>();
+        List<Step> steps = new ArrayList<>(List.of(new Step.AtomSplit(atom)));
+        boolean isRefuted = true;
+        for (boolean isPositive : new boolean[] {false, true}) {
+            Result result = addLiteral(atom, isPositive).solveWithin(worlds, depth + 1, closeLimit);
+            if (result instanceof Refuted refuted && refuted.core().contains(new Literal(atom, isPositive))) {
+                core.addAll(refuted.core());
+                steps.addAll(refuted.steps());
+            } else if (result != null) {
+                return result;
+            } else {
+                isRefuted = false;
+            }
+        }
+        core.removeIf(literal -> literal.atom().equals(atom));
+        return isRefuted ? new Refuted(core, steps) : null;
     }
 
     private @Nullable Result splitAt(WorldSet worlds, int point, int depth, int closeLimit) {
@@ -121,10 +201,6 @@ final class ConjunctionSolver {
                             .toList());
         }
         return open instanceof Satisfied ? open : null;
-    }
-
-    private boolean satisfiesNegatives(WorldSet worlds, IntList activePoints) {
-        return activePoints.isEmpty() || findForbiddenPath(worlds.withValues(activePoints, true)) == null;
     }
 
     /** Returns whether a positive literal is strictly stronger than {@code atom}. */
@@ -158,7 +234,7 @@ final class ConjunctionSolver {
 
     private @Nullable Refuted findForbiddenPath(WorldSet worlds) {
         List<Literal> pending = new ArrayList<>(negatives);
-        for (long stepLimit = SHORT_SEARCH_STEPS; !pending.isEmpty(); stepLimit *= Bounds.LIMIT_FACTOR) {
+        for (long stepLimit = SHORT_SEARCH_STEPS; !pending.isEmpty(); stepLimit *= STEP_LIMIT_FACTOR) {
             for (Iterator<Literal> iterator = pending.iterator(); iterator.hasNext(); ) {
                 Literal literal = iterator.next();
                 PathFinder.Result path = budget.findPath(worlds, literal.atom(), Truth.TRUE, stepLimit);
@@ -175,13 +251,20 @@ final class ConjunctionSolver {
         return null;
     }
 
-    private @Nullable Refuted findBlockedPath(WorldSet worlds, List<Literal> required, long maxSteps) {
+    /** Returns a refutation if the other literals block one of {@code required} within {@code maxSteps}, or null. */
+    @Nullable
+    Refuted findBlockedPath(WorldSet worlds, List<Literal> required, long maxSteps) {
         List<Step.Cut> pending = new ArrayList<>();
         for (Literal literal : required) {
             Atom atom = literal.atom();
-            pending.add(new Step.Cut(atom, false));
-            if (atom.isConnection() || maxSteps == Long.MAX_VALUE) {
-                pending.add(new Step.Cut(atom, true));
+            // Without a barrier or an assumption, the bounds have tried these cuts.
+            if (maxSteps == Long.MAX_VALUE
+                    || worlds.hasAssumptions()
+                    || !Barrier.deriveFrom(literals, atom, worlds).equals(Barrier.NONE)) {
+                pending.add(new Step.Cut(atom, false));
+                if (atom.isConnection() || maxSteps == Long.MAX_VALUE) {
+                    pending.add(new Step.Cut(atom, true));
+                }
             }
             // The path also exists in the larger frame of a negative literal, where more nodes are certainly connected.
             for (Frame frame : negativeFrames) {
@@ -193,7 +276,7 @@ final class ConjunctionSolver {
         }
         for (long stepLimit = SHORT_SEARCH_STEPS;
                 !pending.isEmpty() && stepLimit <= maxSteps;
-                stepLimit *= Bounds.LIMIT_FACTOR) {
+                stepLimit *= STEP_LIMIT_FACTOR) {
             for (Iterator<Step.Cut> iterator = pending.iterator(); iterator.hasNext(); ) {
                 Step.Cut cut = iterator.next();
                 Truth validity = budget.checkCut(worlds, literals, cut, stepLimit);

@@ -1,18 +1,19 @@
 package io.interlock.core.prover;
 
-import java.util.BitSet;
-import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.network.NetworkState;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
-import io.interlock.core.kernel.network.Reading;
-import io.interlock.core.kernel.network.Status;
-import io.interlock.core.kernel.logic.WorldSet;
+
 /** Tracks the few nodes that have an earth, so that a search can start from them and need not flood a live grid. */
 final class EarthIndex {
     private final NetworkState state;
@@ -52,12 +53,11 @@ final class EarthIndex {
             addNodes(uncertainDevices, nodes);
         }
         IntList points = worlds.listAssignedPoints();
-        if (worlds.getFacts().replacedKey() != IdIndex.ABSENT) {
-            points.add(worlds.getFacts().replacedKey());
-        }
+        points.add(worlds.getFacts().replacedKey());
         for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
             points.add(position.device());
         }
+        points.removeIf(point -> point == IdIndex.ABSENT);
         points.forEach(point -> nodes.add(model.getNode1(point)));
         return nodes;
     }

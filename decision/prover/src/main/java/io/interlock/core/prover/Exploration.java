@@ -1,13 +1,14 @@
 package io.interlock.core.prover;
 
 import io.interlock.core.model.Adjacency;
-import java.util.Arrays;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+
 /** A resumable search of a {@link SearchGraph}. It numbers the nodes in the order in which it reaches them. */
 final class Exploration {
     private static final int FIRST_CAPACITY = 8;

@@ -11,9 +11,7 @@ import io.interlock.core.kernel.logic.Truth;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +24,11 @@ final class FormulaTree {
     private final Budget budget;
     private final Node root;
 
-    private final Map<Literal, Node> requiredLiterals = new LinkedHashMap<>();
+    private final List<Node> requiredNodes = new ArrayList<>();
+    /** Identifies the current case in the attempts that it requires. */
+    private Object currentCase = new Object();
+    /** The number of the current evaluation, within which a decided value stays. */
+    private int evaluationNumber;
 
     FormulaTree(Formula formula, Bounds bounds, Budget budget) {
         this.bounds = bounds;
@@ -34,31 +36,74 @@ final class FormulaTree {
         root = new Node(formula, null);
     }
 
-    /** Returns whether the bounds, or a literal that is required with both signs, refute the current case. */
-    boolean isRefuted() {
-        requiredLiterals.clear();
+    /** Starts to evaluate the case that the selected operands give. */
+    void enterCase() {
+        currentCase = new Object();
+        evaluationNumber++;
+        requiredNodes.clear();
         root.collectRequired();
-        int requiredCount = -1;
-        // An evaluation expands nodes, which may require further literals.
-        while (requiredCount < requiredLiterals.size()) {
-            requiredCount = requiredLiterals.size();
-            if (!evaluateIn(bounds)) {
-                return true;
-            }
-            root.collectRequired();
-        }
-        return false;
     }
 
-    /** Returns the literals that the current case requires, with the node of each. */
-    Map<Literal, Node> getRequiredLiterals() {
-        return requiredLiterals;
+    /**
+     * Returns FALSE if the bounds, or a literal that is required with both signs, refute the current case, and UNCERTAIN
+     * if that needs a search of more than {@code visitLimit} nodes.
+     */
+    Truth evaluateCase(long visitLimit) {
+        // An evaluation expands nodes, which may require further literals.
+        while (root.evaluateWithin(bounds, visitLimit) != Truth.FALSE) {
+            int requiredCount = requiredNodes.size();
+            root.collectRequired();
+            if (requiredNodes.size() == requiredCount) {
+                break;
+            }
+            evaluationNumber++;
+        }
+        return root.value;
+    }
+
+    /** Returns the literals that the current case requires. */
+    List<Literal> listRequiredLiterals() {
+        List<Literal> literals = new ArrayList<>(requiredNodes.size());
+        requiredNodes.forEach(node -> literals.add((Literal) node.formula));
+        return literals;
+    }
+
+    /** Returns the required positive literals for which the bounds have found no path yet. */
+    List<Literal> listUndecidedPaths() {
+        List<Literal> literals = new ArrayList<>();
+        for (Node node : requiredNodes) {
+            if (node.formula instanceof Literal literal && literal.isPositive() && node.value == Truth.UNCERTAIN) {
+                literals.add(literal);
+            }
+        }
+        return literals;
+    }
+
+    /** Adds the enumerations and the splits that make the literals of {@code core} required. */
+    void collectPremises(Set<Literal> core, Set<Step> steps, Set<Node> splits) {
+        for (Node node : requiredNodes) {
+            if (core.contains((Literal) node.formula)) {
+                node.collectPremises(steps, splits);
+            }
+        }
+    }
+
+    /** Returns, of the undecided disjunctions that the current case requires, one with the fewest possible operands. */
+    @Nullable
+    Node findSmallestDisjunction() {
+        return root.findSmallestDisjunction();
     }
 
     /** Returns null if the current case is true in {@code world}, and otherwise a part that it requires and that is false. */
     @Nullable
     Node findViolatedNode(Bounds world) {
-        if (evaluateIn(world)) {
+        evaluationNumber++;
+        for (long limit = Bounds.FIRST_VISIT_LIMIT;
+                root.evaluateWithin(world, limit) == Truth.UNCERTAIN;
+                limit *= Bounds.LIMIT_FACTOR) {
+            budget.requireSteps();
+        }
+        if (root.value == Truth.TRUE) {
             return null;
         }
         Node node = root;
@@ -74,16 +119,6 @@ final class FormulaTree {
         Solution.Witness witness = new Solution.Witness(activePoints, new ArrayList<>(), new IntArrayList());
         root.extendWitness(witness);
         return witness;
-    }
-
-    /** All searches advance in rounds with a growing limit, so no dead end waits for a search of the whole grid. */
-    private boolean evaluateIn(Bounds scope) {
-        long stepLimit = Bounds.FIRST_STEP_LIMIT;
-        while (root.evaluateWithin(scope, stepLimit) == Truth.UNCERTAIN) {
-            budget.requireSteps();
-            stepLimit *= Bounds.LIMIT_FACTOR;
-        }
-        return root.value == Truth.TRUE;
     }
 
     /** For a refuted case, adds the steps that refute it, and the splits that the refutation relies on. */
@@ -105,6 +140,8 @@ final class FormulaTree {
 
         /** FALSE if refuted, TRUE if the bounds cannot refute it, and UNCERTAIN while a search is incomplete. */
         private Truth value = Truth.UNCERTAIN;
+
+        private int valueNumber;
 
         private Node(Formula formula, @Nullable Node parent) {
             this.formula = formula;
@@ -150,17 +187,52 @@ final class FormulaTree {
 
         private void collectRequired() {
             if (formula instanceof Literal literal) {
-                requiredLiterals.putIfAbsent(literal, this);
+                Bounds.Attempt required = getAttempt(literal);
+                if (!currentCase.equals(required.requiringCase)) {
+                    required.requiringCase = currentCase;
+                    required.requiringNode = this;
+                    requiredNodes.add(this);
+                }
             } else if (isExpansionEnabled && (isAll || selectedOperand != null)) {
                 getCaseOperands().forEach(Node::collectRequired);
             }
+        }
+
+        private Bounds.Attempt getAttempt(Literal literal) {
+            attempt = attempt == null ? bounds.getAttempt(literal) : attempt;
+            return attempt;
+        }
+
+        private @Nullable Node findSmallestDisjunction() {
+            if (value != Truth.UNCERTAIN || operands == null) {
+                return null;
+            } else if (!isAll && selectedOperand == null) {
+                return this;
+            }
+            Node smallest = null;
+            for (Node operand : getCaseOperands()) {
+                Node candidate = operand.findSmallestDisjunction();
+                if (candidate != null
+                        && (smallest == null || candidate.countPossibleOperands() < smallest.countPossibleOperands())) {
+                    smallest = candidate;
+                }
+            }
+            return smallest;
+        }
+
+        private int countPossibleOperands() {
+            int count = 0;
+            for (Node operand : getOperands()) {
+                count += operand.value == Truth.FALSE ? 0 : 1;
+            }
+            return count;
         }
 
         private void collectRefutation(Set<Step> steps, Set<Node> splits) {
             if (attempt != null && attempt.step != null) {
                 steps.add(attempt.step);
             } else if (formula instanceof Literal literal) {
-                requireNonNull(requiredLiterals.get(literal.negate())).collectPremises(steps, splits);
+                requireNonNull(getAttempt(literal).negation.requiringNode).collectPremises(steps, splits);
             }
             if (selectedOperand != null) {
                 splits.add(this);
@@ -197,41 +269,42 @@ final class FormulaTree {
         }
 
         /** {@code scope} is the bounds of this tree, or those of one world. */
-        private Truth evaluateWithin(Bounds scope, long stepLimit) {
+        private Truth evaluateWithin(Bounds scope, long visitLimit) {
+            if (valueNumber == evaluationNumber && value != Truth.UNCERTAIN) {
+                return value;
+            }
+            valueNumber = evaluationNumber;
             budget.addSteps(1);
             if (formula instanceof Literal literal) {
-                value = evaluateLiteral(literal, scope, stepLimit);
+                value = evaluateLiteral(literal, scope, visitLimit);
             } else {
-                value = isExpansionEnabled || scope.isExact() ? evaluateOperands(scope, stepLimit) : Truth.TRUE;
+                value = isExpansionEnabled || scope.isExact() ? evaluateOperands(scope, visitLimit) : Truth.TRUE;
             }
             return value;
         }
 
-        private Truth evaluateLiteral(Literal literal, Bounds scope, long stepLimit) {
-            if (attempt == null) {
-                attempt = bounds.getAttempt(literal);
-            }
-            if (attempt.step != null
-                    || (!requiredLiterals.isEmpty() && requiredLiterals.containsKey(literal.negate()))) {
+        private Truth evaluateLiteral(Literal literal, Bounds scope, long visitLimit) {
+            Bounds.Attempt own = getAttempt(literal);
+            if (own.step != null || currentCase.equals(own.negation.requiringCase)) {
                 return Truth.FALSE;
             }
-            if (scope.isExact() && requiredLiterals.containsKey(literal)) {
+            if (scope.isExact() && currentCase.equals(own.requiringCase)) {
                 return Truth.TRUE;
             }
-            Bounds.Attempt current = scope.isExact() ? scope.getAttempt(literal) : attempt;
-            scope.searchLiteral(literal, current, stepLimit, budget);
+            Bounds.Attempt current = scope.isExact() ? scope.getAttempt(literal) : own;
+            scope.searchLiteral(literal, current, visitLimit, budget);
             return current.isComplete ? Truth.of(current.step == null) : Truth.UNCERTAIN;
         }
 
-        private Truth evaluateOperands(Bounds scope, long stepLimit) {
-            if (operands == null && !createOperands(stepLimit)) {
+        private Truth evaluateOperands(Bounds scope, long visitLimit) {
+            if (operands == null && !createOperands(visitLimit)) {
                 return Truth.UNCERTAIN;
             }
             Truth result = Truth.of(isAll);
             for (Node operand : getCaseOperands()) {
                 // A deferred operand waits while short searches of those before it may still decide the junction.
                 if (result == Truth.UNCERTAIN
-                        && stepLimit <= Bounds.FIRST_STEP_LIMIT * Bounds.LIMIT_FACTOR
+                        && visitLimit <= Bounds.FIRST_VISIT_LIMIT * Bounds.LIMIT_FACTOR
                         && (operand.formula instanceof Formula.Deferred || !operand.isExpansionEnabled)
                         && operand.operands == null) {
                     continue;
@@ -240,7 +313,8 @@ final class FormulaTree {
                 // before it.
                 boolean lags =
                         result == Truth.UNCERTAIN && operand.formula instanceof Quantifier && operand.operands == null;
-                Truth operandValue = operand.evaluateWithin(scope, lags ? stepLimit / Bounds.LIMIT_FACTOR : stepLimit);
+                Truth operandValue =
+                        operand.evaluateWithin(scope, lags ? visitLimit / Bounds.LIMIT_FACTOR : visitLimit);
                 if (operandValue == Truth.of(!isAll)) {
                     return operandValue;
                 }
@@ -249,10 +323,10 @@ final class FormulaTree {
             return result;
         }
 
-        private boolean createOperands(long stepLimit) {
+        private boolean createOperands(long visitLimit) {
             List<Node> nodes = new ArrayList<>();
             if (formula instanceof Quantifier quantifier) {
-                attempt = bounds.searchDomain(quantifier.getDomain(), stepLimit, budget);
+                attempt = bounds.searchDomain(quantifier.getDomain(), visitLimit, budget);
                 if (!attempt.isComplete) {
                     return false;
                 }

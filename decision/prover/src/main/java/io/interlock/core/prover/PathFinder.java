@@ -1,13 +1,13 @@
 package io.interlock.core.prover;
 
 import io.interlock.core.kernel.logic.Atom;
-import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.model.IdIndex;
-import java.util.function.IntFunction;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.function.IntPredicate;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+
 /** Runs single searches of the certain or the possible graph, which share no work and find short paths. */
 public record PathFinder(Workspace workspace) {
     /** How a search ended. */
@@ -44,14 +44,5 @@ public record PathFinder(Workspace workspace) {
                 graph, atom, startAt.apply(atom.start()), atom.isConnection() ? startAt.apply(atom.target()) : null);
         search.advanceTo(visitLimit);
         return search.getResult();
-    }
-
-    /** Returns {@code start} and the nearest nodes that it certainly reaches. */
-    IntList listCertainNeighborhood(WorldSet worlds, Frame frame, int start, long visitLimit) {
-        Exploration exploration = new SearchGraph(workspace, worlds, frame, Truth.TRUE).getExploration(start);
-        while (!exploration.isExhausted() && exploration.getExpandedCount() < visitLimit) {
-            exploration.expandNode(false);
-        }
-        return exploration.listNodes();
     }
 }

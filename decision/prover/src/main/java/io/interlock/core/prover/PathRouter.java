@@ -3,49 +3,58 @@ package io.interlock.core.prover;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula.Literal;
-import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a world for a conjunction greedily, by closing one path after another. */
 record PathRouter(List<Literal> literals, Budget budget) {
     /** The search for a certain path only improves a world, so it is short. */
-    static final int CERTAIN_PATH_STEPS = 384;
+    static final int CERTAIN_PATH_VISITS = 384;
 
-    /** A longer search around a barrier usually floods a live grid. */
-    static final int REGION_STEPS = 3_072;
+    private static final int MAX_COMPONENT_SIZE = 2_048;
 
     /** Adds the uncertain points of a path for each of {@code required}. Returns the first that has none, or null. */
     @Nullable
-    Literal closePaths(WorldSet worlds, List<Literal> required, boolean avoidsBarriers, IntList points) {
+    Literal closePaths(WorldSet worlds, List<Literal> required, IntList points) {
         for (Literal literal : required) {
-            WorldSet current = worlds.withValues(points, true);
+            WorldSet current = points.isEmpty() ? worlds : worlds.withValues(points, true);
             if (!points.isEmpty()
-                    && budget.findPath(current, literal.atom(), Truth.TRUE, CERTAIN_PATH_STEPS)
+                    && budget.findPath(current, literal.atom(), Truth.TRUE, CERTAIN_PATH_VISITS)
                             .isFound()) {
                 continue;
             }
-            Barrier barrier = avoidsBarriers ? Barrier.deriveFrom(literals, literal.atom(), current) : Barrier.NONE;
+            Barrier barrier = Barrier.deriveFrom(literals, literal.atom(), current);
             Atom atom = literal.atom().withoutFeatures(barrier.features());
-            if (barrier.nodes().contains(atom.start())) {
-                return literal;
-            }
-            PathFinder.Result path = barrier.equals(Barrier.NONE)
-                    ? budget.findPath(current, atom, Truth.UNCERTAIN, Long.MAX_VALUE)
-                    : findPathAvoiding(current, atom, barrier);
+            PathFinder.Result path = findPathAvoiding(current, atom, barrier);
             if (!path.isFound()) {
                 return literal;
             }
             addUncertainPoints(current, atom, path, points);
         }
         return null;
+    }
+
+    /** Returns the nodes, from its start, at which a path of {@code atom} in {@code worlds} is blocked by {@code points}. */
+    IntList listCollisions(WorldSet worlds, Atom atom, IntList points) {
+        Barrier barrier = Barrier.deriveFrom(literals, atom, worlds);
+        PathFinder.Result path = findPathAvoiding(worlds, atom.withoutFeatures(barrier.features()), barrier);
+        WorldSet closed = worlds.withValues(points, true);
+        BarrierFilter filter = createFilter(closed, atom, Barrier.deriveFrom(literals, atom, closed));
+        Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
+        IntList nodes = new IntArrayList();
+        path.edges().forEach(edge -> {
+            // The nodes of one certain component are equivalent.
+            if (worlds.getEdgeValue(atom.frame(), edge) == Truth.UNCERTAIN && !filter.test(adjacency.getTarget(edge))) {
+                nodes.add(adjacency.getTarget(edge));
+            }
+        });
+        return nodes;
     }
 
     /** Adds the points of {@code path}, from its start, that are uncertain in {@code worlds}. */
@@ -65,31 +74,21 @@ record PathRouter(List<Literal> literals, Budget budget) {
         }
     }
 
-    /** In a large region, the path avoids only the barrier's near surroundings, and may still reach it. */
     private PathFinder.Result findPathAvoiding(WorldSet worlds, Atom atom, Barrier barrier) {
-        Workspace workspace = budget.getWorkspace();
-        Frame frame = atom.frame();
-        IntSet region = new IntOpenHashSet();
-        long firstStep = workspace.getStepCount();
-        workspace
-                .traversal()
-                .visitRegion(
-                        worlds,
-                        frame,
-                        IntList.of(atom.start()),
-                        barrier,
-                        REGION_STEPS,
-                        node -> region.add(node) && !worlds.isTarget(atom, node, Truth.UNCERTAIN));
-        IntPredicate isAllowed = region::contains;
-        if (workspace.getStepCount() - firstStep > REGION_STEPS) {
-            IntSet excluded = new IntOpenHashSet();
-            barrier.nodes().forEach(node -> excluded.addAll(workspace.pathFinder().listCertainNeighborhood(worlds, frame, node, CERTAIN_PATH_STEPS)));
-            isAllowed =
-                    node -> !excluded.contains(node) && !worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE);
+        if (barrier.equals(Barrier.NONE)) {
+            return budget.findPath(worlds, atom, Truth.UNCERTAIN, Long.MAX_VALUE);
         }
-        PathFinder.Result path =
-                workspace.pathFinder().findPathWithin(worlds, atom, budget.requireVisits(), isAllowed);
+        if (barrier.nodes().contains(atom.start())) {
+            return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
+        }
+        PathFinder.Result path = budget.getWorkspace()
+                .pathFinder()
+                .findPathWithin(worlds, atom, budget.requireVisits(), createFilter(worlds, atom, barrier));
         budget.requireSteps();
         return path;
+    }
+
+    private BarrierFilter createFilter(WorldSet worlds, Atom atom, Barrier barrier) {
+        return new BarrierFilter(budget.getWorkspace(), worlds, atom.frame(), barrier, MAX_COMPONENT_SIZE);
     }
 }

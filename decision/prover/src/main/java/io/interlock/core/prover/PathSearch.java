@@ -1,12 +1,12 @@
 package io.interlock.core.prover;
 
-import io.interlock.core.kernel.logic.Atom;
-import io.interlock.core.kernel.network.Feature;
-import it.unimi.dsi.fastutil.ints.IntList;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.prover.PathFinder.Outcome;
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.jspecify.annotations.Nullable;
 
 /** A resumable search for a path of one atom. If its targets can be listed, it also proceeds from them. */
 public final class PathSearch {
@@ -28,7 +28,11 @@ public final class PathSearch {
     private PathFinder.@Nullable Result path;
 
     PathSearch(SearchGraph graph, Atom atom) {
-        this(graph, atom, graph.getExploration(atom.start()), atom.isConnection() ? graph.getExploration(atom.target()) : null);
+        this(
+                graph,
+                atom,
+                graph.getExploration(atom.start()),
+                atom.isConnection() ? graph.getExploration(atom.target()) : null);
     }
 
     PathSearch(SearchGraph graph, Atom atom, Exploration forward, @Nullable Exploration backward) {
@@ -66,7 +70,9 @@ public final class PathSearch {
     }
 
     long getVisitCount() {
-        return backward == null ? forward.getExpandedCount() : 2L * Math.min(forward.getExpandedCount(), backward.getExpandedCount());
+        return backward == null
+                ? forward.getExpandedCount()
+                : 2L * Math.min(forward.getExpandedCount(), backward.getExpandedCount());
     }
 
     /** Returns the result so far. */

@@ -44,6 +44,7 @@ public final class ProofCodec {
     private static final int POINT_SPLIT = 6;
     private static final int BLOCKED_PATH = 7;
     private static final int UNKNOWN_VALUES = 8;
+    private static final int ATOM_SPLIT = 9;
 
     private ProofCodec() {}
 
@@ -107,6 +108,7 @@ public final class ProofCodec {
                     writeInts(cut.isFromTarget() ? 1 : 0);
                 }
                 case Step.PointSplit(int point) -> writeInts(POINT_SPLIT, point - origin.device());
+                case Step.AtomSplit(Atom atom) -> writeAtom(ATOM_SPLIT, atom);
                 case Step.PermitPositions unused ->
                     throw new IllegalArgumentException("a proof that a rule holds cannot select permit positions");
             }
@@ -167,6 +169,7 @@ public final class ProofCodec {
                 case UNKNOWN_VALUES -> new Step.UnknownValues(new IntOpenHashSet(readList()));
                 case BLOCKED_PATH -> new Step.BlockedPath(new Step.Cut(readAtom(), readInt() != 0));
                 case POINT_SPLIT -> new Step.PointSplit(origin.device() + readInt());
+                case ATOM_SPLIT -> new Step.AtomSplit(readAtom());
                 default -> throw new IllegalArgumentException("unknown step type " + type);
             };
         }

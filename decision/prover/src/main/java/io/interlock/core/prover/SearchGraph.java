@@ -1,26 +1,27 @@
 package io.interlock.core.prover;
 
-import io.interlock.core.model.Adjacency;
-import java.util.ArrayList;
+import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
+
 import io.interlock.core.kernel.logic.Atom;
-import io.interlock.core.model.EdgeKind;
-import io.interlock.core.kernel.network.Facts;
-import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.model.IdIndex;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.interlock.core.kernel.network.NetworkState;
-import org.jspecify.annotations.Nullable;
-import io.interlock.core.kernel.network.OutstandingCommand;
-import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
-import static io.interlock.core.kernel.network.Feature.EARTH;
-import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.EdgeKind;
+import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The certain or the possible graph of one frame, with the searches that have been started in it. All atoms with the same
@@ -28,7 +29,9 @@ import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
  */
 public final class SearchGraph {
     private static final int KIND_COUNT = EdgeKind.values().length;
-    private static final int KNOWN_READING_STATUSES = IntStream.range(0, Integer.SIZE).map(status -> (status & Status.UNKNOWN) == 0 ? 1 << status : 0).sum();
+    private static final int KNOWN_READING_STATUSES = IntStream.range(0, Integer.SIZE)
+            .map(status -> (status & Status.UNKNOWN) == 0 ? 1 << status : 0)
+            .sum();
 
     final WorldSet worlds;
     final Frame frame;
@@ -122,7 +125,7 @@ public final class SearchGraph {
         }
         int point = adjacency.getElement(edge);
         int statusBit = 1 << state.getStatus(point);
-        return (knownStatuses & statusBit) != 0 && (overriddenPoints & (1L << point)) == 0
+        return ((knownStatuses & statusBit) != 0 && (overriddenPoints & (1L << point)) == 0)
                 ? (conductingStatuses & statusBit) != 0
                 : evaluateSwitch(point, statusBit);
     }

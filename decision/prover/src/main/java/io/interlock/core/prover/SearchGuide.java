@@ -2,17 +2,17 @@ package io.interlock.core.prover;
 
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.FeatureIndex;
-import io.interlock.core.model.IdIndex;
-import it.unimi.dsi.fastutil.ints.IntImmutableList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Facts about the model that shorten searches, whatever the readings are. Immutable. */
 public final class SearchGuide {
@@ -57,8 +57,10 @@ public final class SearchGuide {
         int candidates = featureWords[3 * node] & features;
         return candidates != 0
                 && ((candidates & ~(EARTHS | SENSORS)) != 0
-                        || ((candidates & EARTHS) != 0 && mayBeActive(featureWords[3 * node + 1], state, overriddenPoints))
-                        || ((candidates & SENSORS) != 0 && mayBeActive(featureWords[3 * node + 2], state, overriddenPoints)));
+                        || ((candidates & EARTHS) != 0
+                                && mayBeActive(featureWords[3 * node + 1], state, overriddenPoints))
+                        || ((candidates & SENSORS) != 0
+                                && mayBeActive(featureWords[3 * node + 2], state, overriddenPoints)));
     }
 
     private static boolean mayBeActive(int point, NetworkState state, long overriddenPoints) {

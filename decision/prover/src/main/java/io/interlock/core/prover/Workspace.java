@@ -1,8 +1,9 @@
 package io.interlock.core.prover;
 
-import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.WorkMeter;
+import io.interlock.core.kernel.network.NetworkState;
+
 /** What the searches on one state share. Not thread-safe. */
 public final class Workspace {
     /** An {@link Exploration} visits this many nodes in the time that the kernel needs for one. */

@@ -1,8 +1,5 @@
 package io.interlock.core.topology;
 
-import io.interlock.core.prover.PathFinder;
-import io.interlock.core.prover.PathSearch;
-import io.interlock.core.prover.SearchGraph;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 
 import io.interlock.core.kernel.logic.Atom;
@@ -11,12 +8,14 @@ import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.prover.PathFinder;
+import io.interlock.core.prover.PathSearch;
+import io.interlock.core.prover.SearchGraph;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -72,6 +72,11 @@ public final class ProofChecker {
                                     new HashSet<>(falseLiterals),
                                     depth + 1));
                 }
+                case Step.AtomSplit(Atom atom) -> {
+                    return Stream.of(false, true)
+                            .map(value -> new Junction(true, List.of(formula, new Literal(atom, value))))
+                            .allMatch(part -> checkCase(part, worlds, falseLiterals, depth + 1));
+                }
                 case Step.Contradiction() -> {
                     return isFalse(formula, falseLiterals, Set.of())
                             || isFalse(formula, falseLiterals, collectRequired(formula, new HashSet<>()));

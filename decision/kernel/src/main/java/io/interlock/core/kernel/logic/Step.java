@@ -20,6 +20,9 @@ public sealed interface Step {
     /** Two cases follow: {@code point} is closed or live, and it is not. */
     record PointSplit(int point) implements Step {}
 
+    /** Two cases follow: {@code atom} is false, and it is true. */
+    record AtomSplit(Atom atom) implements Step {}
+
     /** Ends a case: its formula is false by the known atoms, or requires a literal and its negation. */
     record Contradiction() implements Step {}
 
