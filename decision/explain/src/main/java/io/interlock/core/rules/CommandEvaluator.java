@@ -239,6 +239,11 @@ public final class CommandEvaluator {
                             ? search.holdsForAllUnknowns(
                                     joinGains(judgment, claim), current, state.listOutstandingDevices())
                             : claim.rule().isOpeningRule()
+                                    && !Movement.of(
+                                                    model,
+                                                    requireNonNull(claim.permit())
+                                                            .command())
+                                            .mayOpenAnOpenDevice(current)
                                     && search.solveBriefly(claim.formula(), current) instanceof Solution.Witness)) {
                 return factory.explainConflict(claim, true);
             }

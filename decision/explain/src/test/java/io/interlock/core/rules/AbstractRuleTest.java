@@ -258,6 +258,22 @@ abstract class AbstractRuleTest {
         assertCodes(openDevice("B2"));
     }
 
+    //     +--[B1]--+
+    // G --+        +-- D
+    //     +--[B2]--+
+    @Test
+    void preemptsAnIssuedOpeningWhosePositionHasTurnedUnknown() {
+        buildScenario(builder.addSource("G", "a")
+                .addLoad("D", "b")
+                .addBreaker("B1", "a", "b", CLOSED)
+                .addBreaker("B2", "a", "b", CLOSED));
+        scenario.setMode(LOAD_INTERRUPTION, RuleMode.LOCKED)
+                .addPermit(openDevice("B1"))
+                .setReading("B1", Reading.STALE)
+                .setReading("B2", Reading.STALE);
+        assertCodes(openDevice("B2"));
+    }
+
     // (E)-- a --[B]-- b
     @Test
     void appliesTheOptionalRulesOnlyWhenEnabled() {

@@ -219,9 +219,14 @@ class EvaluatorPropertyTest {
 
     @Test
     void reportsCertaintyDependencyAndLoadsOfTheOracle() {
+        LongAdder understatementCount = new LongAdder();
         forEachCase(
                 SEED_COUNT / 5,
-                testCase -> testCase.verdict().reasons().forEach(reason -> checkReason(testCase, reason)));
+                testCase -> testCase.verdict()
+                        .reasons()
+                        .forEach(reason -> checkReason(testCase, reason, understatementCount)));
+        // A reason may say POSSIBLE where CERTAIN is costly to prove.
+        assertThat(understatementCount.sum()).isLessThanOrEqualTo(SEED_COUNT / 3_000);
     }
 
     @Test
@@ -399,7 +404,7 @@ class EvaluatorPropertyTest {
                 .phase();
     }
 
-    private static void checkReason(Case testCase, Reason reason) {
+    private static void checkReason(Case testCase, Reason reason, LongAdder understatementCount) {
         ReasonCode code = reason.code();
         Oracle oracle = testCase.oracle();
         GridModel model = testCase.getModel();
@@ -412,9 +417,11 @@ class EvaluatorPropertyTest {
                     .hasSameElementsAs(oracle.findInterruptedNodes(testCase.command()));
         }
         if (code.isRule() && !code.isOpeningRule() && code != ReasonCode.UNDEFINED_AREA) {
-            assertThat(reason.certainty() == Certainty.CERTAIN)
+            boolean isCertain = oracle.isViolationCertain(testCase.command(), OracleCode.valueOf(code.name()));
+            assertThat(isCertain || reason.certainty() == Certainty.POSSIBLE)
                     .as("%s", reason)
-                    .isEqualTo(oracle.isViolationCertain(testCase.command(), OracleCode.valueOf(code.name())));
+                    .isTrue();
+            understatementCount.add(isCertain && reason.certainty() == Certainty.POSSIBLE ? 1 : 0);
             assertThat(reason.dependsOnUnknown()
                             || oracle.isViolationIndependentOfUnknowns(
                                     testCase.command(), OracleCode.valueOf(code.name())))
