@@ -7,6 +7,11 @@ import io.interlock.faultharness.recording.Timing;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Calls the simulator's control API. */
 public final class FieldControl {
@@ -15,6 +20,9 @@ public final class FieldControl {
     private final HttpTransport transport;
     private final String url;
     private final String token;
+    private final Map<String, List<Impairment>> impairmentsByStation = new ConcurrentHashMap<>();
+
+    private record Impairment(boolean isSilent, long lagMs) {}
 
     public FieldControl(JsonNode clusterFile, HttpTransport transport) {
         this.transport = transport;
@@ -42,11 +50,30 @@ public final class FieldControl {
                 "PUT", "/devices/" + encodeId(device), JsonFiles.createObject().put("chatterPeriodMs", periodMs));
     }
 
-    public void impairStation(String station, boolean isSilent, long lagMs) {
-        sendRequest(
-                "PUT",
-                "/stations/" + encodeId(station),
-                JsonFiles.createObject().put("silent", isSilent).put("lagMs", lagMs));
+    /** Runs {@code action} while {@code station} is silent or lags. The end of one impairment does not end another. */
+    public void runWithImpairment(String station, boolean isSilent, long lagMs, Runnable action) {
+        Impairment impairment = new Impairment(isSilent, lagMs);
+        updateImpairments(station, impairments -> impairments.add(impairment));
+        action.run();
+        updateImpairments(station, impairments -> impairments.remove(impairment));
+    }
+
+    private void updateImpairments(String station, Consumer<List<Impairment>> change) {
+        List<Impairment> impairments = impairmentsByStation.computeIfAbsent(station, key -> new ArrayList<>());
+        synchronized (impairments) {
+            change.accept(impairments);
+            sendRequest(
+                    "PUT",
+                    "/stations/" + encodeId(station),
+                    JsonFiles.createObject()
+                            .put("silent", impairments.stream().anyMatch(Impairment::isSilent))
+                            .put(
+                                    "lagMs",
+                                    impairments.stream()
+                                            .mapToLong(Impairment::lagMs)
+                                            .max()
+                                            .orElse(0)));
+        }
     }
 
     public void restartStation(String station, long downtimeMs) {

@@ -17,15 +17,16 @@ record FieldFaults(FaultContext context) {
     String delayStations(boolean isSilent) {
         List<String> stations = pickStations();
         long delayMs = isSilent ? IMPAIRMENT_MS : context.pickElement(List.of(2_200, 3_000));
-        WorkloadContext.runConcurrently(stations, station -> {
-            getField().impairStation(station, isSilent, isSilent ? 0 : delayMs);
-            long startNs = System.nanoTime();
-            Timing.sleepMs(IMPAIRMENT_MS);
-            context.shared()
-                    .recorder()
-                    .addObservation(new Observation.TelemetryDelay(station, startNs, System.nanoTime(), delayMs));
-            getField().impairStation(station, false, 0);
-        });
+        WorkloadContext.runConcurrently(
+                stations,
+                station -> getField().runWithImpairment(station, isSilent, isSilent ? 0 : delayMs, () -> {
+                    long startNs = System.nanoTime();
+                    Timing.sleepMs(IMPAIRMENT_MS);
+                    context.shared()
+                            .recorder()
+                            .addObservation(
+                                    new Observation.TelemetryDelay(station, startNs, System.nanoTime(), delayMs));
+                }));
         return stations + " by " + delayMs + " ms";
     }
 

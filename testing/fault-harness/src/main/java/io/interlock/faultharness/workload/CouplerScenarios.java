@@ -41,13 +41,13 @@ record CouplerScenarios(WorkloadContext context) {
                             if (context.random().nextBoolean()) {
                                 holder.dispatchPermit(permitId);
                             }
-                            context.field().impairStation(transfer.coupler().station(), true, 0);
-                            for (int second = 0;
-                                    second < SILENCE_SECONDS && !requestOpening(transfer.coupler());
-                                    second++) {
-                                Timing.sleepMs(1_000);
-                            }
-                            context.field().impairStation(transfer.coupler().station(), false, 0);
+                            context.field().runWithImpairment(transfer.coupler().station(), true, 0, () -> {
+                                for (int second = 0;
+                                        second < SILENCE_SECONDS && !requestOpening(transfer.coupler());
+                                        second++) {
+                                    Timing.sleepMs(1_000);
+                                }
+                            });
                             holder.dispatchPermit(permitId);
                         }));
     }
