@@ -47,14 +47,20 @@ class KernelTest {
     private static final int COMMANDS_PER_SEED = 24;
     private static final long STEP_LIMIT = 1_000_000;
 
+    /** In the last two groups, tags change, and aborted checks and diverged copies write to the caches. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
     void acceptsNoForgedProofAndEveryHonestOne(int group) {
         int forgeryCount = 0;
         for (int seed = group * SEEDS_PER_GROUP; seed < (group + 1) * SEEDS_PER_GROUP; seed++) {
             RandomScenario generator = new RandomScenario(seed, seed % 10 == 9 ? 4 : 1);
             SplittableRandom random = new SplittableRandom(seed);
             for (int step = 0; step < COMMANDS_PER_SEED; step++) {
+                if (group >= 4) {
+                    generator.changeTags();
+                    generator.judgeOnDivergedCopy();
+                    generator.abortCheck();
+                }
                 TestCommand command = generator.generateCommand();
                 try {
                     forgeryCount += checkCommand(generator, command, random);
