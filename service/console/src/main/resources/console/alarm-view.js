@@ -47,7 +47,7 @@ export function createAlarmTime({ raisedAtWallTimeMs, firstRaisedAtWallTimeMs })
   return [
     createElement("time", {}, formatTime(raisedAtWallTimeMs)),
     raisedAtWallTimeMs - (firstRaisedAtWallTimeMs ?? raisedAtWallTimeMs) >= 1000 &&
-      createElement("p", { class: "muted" }, `first ${formatTime(firstRaisedAtWallTimeMs)}`),
+      createElement("p", {}, createElement("small", {}, `first ${formatTime(firstRaisedAtWallTimeMs)}`)),
   ];
 }
 

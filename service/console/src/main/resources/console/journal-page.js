@@ -26,6 +26,7 @@ const FILTERS = [
     label: "Kind",
     options: Object.fromEntries([["", "any"], ...KINDS.map((kind) => [kind, formatConstant(kind)])]),
   },
+  { name: "event", label: "Event", placeholder: "e.g. refused" },
   { name: "station", label: "Station" },
   { name: "device", label: "Device" },
   { name: "user", label: "User" },

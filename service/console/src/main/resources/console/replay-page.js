@@ -20,14 +20,14 @@ import { createPageLink } from "./page-parts.js";
 import { callReplay, listRecords } from "./replay-api.js";
 import { createReplayControls } from "./replay-controls.js";
 import { createReplayPanel } from "./replay-panel.js";
-import { createLegend } from "./station-page.js";
 
 const RECORD_COUNT = 6;
+const ZOOM_STEP = 1.5;
 
 /** The leader logs an entry at least twice a second, so a state this much older than the requested time means an outage. */
 const MAX_STATE_AGE_MS = 2000;
 
-/** Returns `{element, showState}` of the network, or of a station with the further methods of its diagram. */
+/** Returns `{element, showState, zoomBy}` of the network, or of a station with the further methods of its diagram. */
 async function loadDiagram(state, onSelect) {
   const parameters = { at: state.networkVersion };
   if (state.station) {
@@ -45,7 +45,7 @@ async function loadDiagram(state, onSelect) {
       network.showLine(id, Object.hasOwn(overview.lines, id) ? overview.lines[id] : "ENERGIZED");
     }
   }
-  return { element: network.element, showState };
+  return { ...network.viewport, element: network.element, showState };
 }
 
 export function createReplayPage({ parameters }) {
@@ -76,6 +76,8 @@ export function createReplayPage({ parameters }) {
     controls.element,
     title,
     stationInput,
+    createButton("−", () => diagram?.zoomBy(1 / ZOOM_STEP), "repeatable"),
+    createButton("+", () => diagram?.zoomBy(ZOOM_STEP), "repeatable"),
     createButton("Whole grid", () => navigateTo({ id: null, select: null })),
   );
   const element = createElement(
@@ -230,7 +232,6 @@ export function createReplayPage({ parameters }) {
       createElement("h1", {}, station ? overview.stations.find(({ id }) => id === station.station).name : "Grid"),
       station && createBadge(station.link.status),
       liveLink,
-      station && createLegend(),
     );
     renderSelection(null);
   }

@@ -70,7 +70,7 @@ function createRecordList(state, records) {
   const createItem = (record) =>
     createElement(
       "p",
-      { class: "record" },
+      { class: "record", title: record.text },
       createPageLink(formatLocalTime(record.wallTimeMs).slice(11), "replay", createReplayParameters(record)),
       ` ${formatConstant(record.kind)} `,
       createBadge(record.event),
@@ -94,13 +94,14 @@ function createPreview({ equipment, operation, preview }, onOperation) {
   ];
   const isChosen = ({ action, synchronize }) => action === operation.action && synchronize === operation.synchronize;
   return [
+    createElement("h3", {}, "What if"),
     createElement(
       "div",
       { class: "choice" },
       choices
         .filter(Boolean)
         .map(([label, choice]) =>
-          createButton(`What if: ${label}`, () => onOperation(choice), isChosen(choice) ? "active" : ""),
+          createButton(`${label}?`, () => onOperation(choice), isChosen(choice) ? "active" : ""),
         ),
     ),
     preview && [

@@ -15,5 +15,5 @@ export function getStationName(station) {
 
 /** Names the command of a decision, permit or override. */
 export function describeCommand({ action, synchronize, device, station }) {
-  return `${synchronize ? "SYNCHRONIZE" : action}  ${device} at ${getStationName(station)}`;
+  return `${synchronize ? "SYNCHRONIZE" : action} ${device} at ${getStationName(station)}`;
 }

@@ -26,7 +26,7 @@ const OPERATIONS_BY_PARAMETER = new Map([
   ["SYNCHRONIZE", { action: "CLOSE", synchronize: true }],
 ]);
 
-export function createLegend() {
+function createLegend() {
   return createElement(
     "div",
     { class: "legend" },

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record JournalQuery(
         Set<JournalRecord.Kind> kinds,
+        @Nullable String event,
         @Nullable Long fromTimeMs,
         @Nullable Long toTimeMs,
         @Nullable Long fromVersion,
@@ -29,8 +30,8 @@ public record JournalQuery(
         boolean isOldestFirst,
         int limit,
         @Nullable String cursor) {
-    public static final JournalQuery ALL =
-            new JournalQuery(Set.of(), null, null, null, null, null, null, null, true, DecisionQuery.MAX_LIMIT, null);
+    public static final JournalQuery ALL = new JournalQuery(
+            Set.of(), null, null, null, null, null, null, null, null, true, DecisionQuery.MAX_LIMIT, null);
 
     public JournalQuery {
         checkRange("limit", limit, 1, DecisionQuery.MAX_LIMIT);
@@ -42,6 +43,7 @@ public record JournalQuery(
     public JournalQuery withCursor(String newCursor) {
         return new JournalQuery(
                 kinds,
+                event,
                 fromTimeMs,
                 toTimeMs,
                 fromVersion,
@@ -60,6 +62,7 @@ public record JournalQuery(
 
     boolean matchesRecord(JournalRecord record) {
         return includesKind(record.kind())
+                && (event == null || event.equalsIgnoreCase(record.event()))
                 && (fromTimeMs == null || record.wallTimeMs() >= fromTimeMs)
                 && (toTimeMs == null || record.wallTimeMs() < toTimeMs)
                 && (station == null || record.stations().contains(station))

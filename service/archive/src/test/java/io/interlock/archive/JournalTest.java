@@ -145,6 +145,7 @@ class JournalTest {
                         new JournalQuery(
                                 Set.of(Kind.RELEASE, Kind.ORDER),
                                 null,
+                                null,
                                 1L,
                                 null,
                                 null,
@@ -230,6 +231,7 @@ class JournalTest {
                         ? Set.of()
                         : Set.copyOf(
                                 List.of(anyRecord.get().kind(), anyRecord.get().kind())),
+                random.nextInt(10) == 0 ? anyRecord.get().event() : null,
                 pickFilter(random, anyRecord.get().wallTimeMs()),
                 pickFilter(random, anyRecord.get().wallTimeMs()),
                 pickFilter(random, anyRecord.get().networkVersion()),

@@ -29,6 +29,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.StateSnapshot;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.replica.ReplicaService.Consistency;
@@ -40,6 +41,7 @@ import io.interlock.transport.simulation.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -108,6 +110,45 @@ class ReplicaServiceTest {
         world.runFor(SECONDS.toNanos(3));
 
         assertThat(listAlarms()).map(Alarm::state).containsExactly(Alarm.State.WITHDRAWN);
+    }
+
+    @Test
+    void replaysOnEveryReplicaTheStatesThatTwoLeadersDecidedOn() {
+        Map<Long, StateSnapshot> expectedByVersion = new TreeMap<>();
+        recordDecisionStates("first", expectedByVersion);
+        SimulatedReplica deposed = leader;
+        deposed.cutPower();
+        group.waitUntil("another leader", () -> group.findLeader().isPresent());
+        leader = group.getLeader();
+        deposed.start();
+        group.waitUntil("ready replicas", group::areAllReady);
+        recordDecisionStates("second", expectedByVersion);
+
+        assertThat(expectedByVersion).hasSizeGreaterThan(30);
+        for (SimulatedReplica replica : group.getReplicas()) {
+            expectedByVersion.forEach((version, expected) -> assertThat(group.<StateSnapshot>awaitResult(
+                            replica.getService()
+                                    .queryHistory(
+                                            "alice",
+                                            replayer -> replayer.queryState(version, InterlockState::createSnapshot))))
+                    .isEqualTo(expected));
+        }
+    }
+
+    /** Keeps the state that was read before each decision, unless another entry came between the two. */
+    private void recordDecisionStates(String keyPrefix, Map<Long, StateSnapshot> snapshotsByVersion) {
+        for (int index = 0; index < 20; index++) {
+            group.awaitResult(leader.getService()
+                    .submitRequest(new Submission(
+                            "bob",
+                            new Request.AddTag(keyPrefix + index, TagKind.DO_NOT_OPERATE, "Q0", null, null, "note"))));
+            StateSnapshot snapshot = group.awaitResult(leader.getService()
+                    .queryStateCopy("alice", QueryClass.INTERACTIVE, InterlockState::createSnapshot));
+            if (decideCommand(leader, "alice", keyPrefix + index, Action.CLOSE).networkVersion()
+                    == snapshot.version()) {
+                snapshotsByVersion.put(snapshot.version(), snapshot);
+            }
+        }
     }
 
     private List<Alarm> listAlarms() {

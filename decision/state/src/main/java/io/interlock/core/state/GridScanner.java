@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * neither raises nor ends an alarm of the grid.
  */
 public final class GridScanner {
+    private static final int MAX_NAMED_HOLDS = 5;
+
     private final OnDelay contradictionDelay = new OnDelay();
     private final LinkScanner links = new LinkScanner();
 
@@ -113,19 +116,33 @@ public final class GridScanner {
             Set<String> previouslyDead = new HashSet<>(previous.deadHolds());
             List<String> dead = new ArrayList<>();
             List<String> notDead = new ArrayList<>();
+            List<Tag> energized = new ArrayList<>();
             for (Tag hold : listTags(previous, TagKind.HOLD)) {
                 int node = state.findTagTarget(hold);
-                (grid.isDead(node) || (!grid.isLive(node) && previouslyDead.contains(hold.id())) ? dead : notDead)
-                        .add(hold.id());
+                boolean wasDead = previouslyDead.contains(hold.id());
+                (grid.isDead(node) || (wasDead && !grid.isLive(node)) ? dead : notDead).add(hold.id());
+                if (wasDead && grid.isLive(node)) {
+                    energized.add(hold);
+                }
             }
             retainSubjects(AlarmCode.HELD_SECTION_LIVE, previous.station(), notDead);
             raiseAlarm(
                     AlarmCode.HELD_SECTION_LIVE,
                     previous,
                     List.of(),
-                    notDead.stream().filter(previouslyDead::contains).toList(),
-                    "The sections of these holds became live. Warn their crews.");
+                    energized.stream().map(Tag::id).toList(),
+                    "Warn the crews. Live again: "
+                            + energized.stream()
+                                    .limit(MAX_NAMED_HOLDS)
+                                    .map(this::describeHold)
+                                    .collect(Collectors.joining("; "))
+                            + (energized.size() > MAX_NAMED_HOLDS ? "; and others." : "."));
             return dead;
+        }
+
+        private String describeHold(Tag hold) {
+            return model.describeSection(model.getNodeSection(state.findTagTarget(hold))) + ", held by "
+                    + hold.owners().getFirst();
         }
 
         List<String> scanEarths(StationFindings previous) {

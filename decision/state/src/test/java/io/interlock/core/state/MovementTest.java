@@ -151,6 +151,7 @@ class MovementTest {
         interlock.changePoint("V", PointValue.LIVE);
         scanGrid();
         assertThat(getAlarm(AlarmCode.HELD_SECTION_LIVE).elements()).containsExactly(hold.id());
+        assertThat(getAlarm(AlarmCode.HELD_SECTION_LIVE).message()).contains("feeder", "held by alice");
         assertThat(getAlarm(AlarmCode.EARTHED_SECTION_LIVE).points()).containsExactly("Q8");
     }
 
@@ -316,13 +317,33 @@ class MovementTest {
                 .containsExactly(Reading.BAD_QUALITY, Reading.DEAD);
     }
 
+    @Test
+    void limitsTheAlarmEventsOfABreakerThatChattersSlowly() {
+        for (int index = 0; index < 200; index++) {
+            interlock.changePoint("spare", index % 2 == 0 ? PointValue.OPEN : PointValue.CLOSED);
+            interlock.advanceTime(2_000);
+            scanGrid();
+        }
+
+        long tripEventCount = listEvents(Alarm.class).stream()
+                .filter(alarm -> alarm.code() == AlarmCode.TRIP)
+                .count();
+        assertThat(listArchivedMovements()).hasSizeLessThanOrEqualTo(30 + 400 / 10);
+        assertThat(tripEventCount)
+                .isLessThanOrEqualTo(2L * listArchivedMovements().size());
+    }
+
     private List<Movement> listArchivedMovements() {
+        return listEvents(Movement.class);
+    }
+
+    private <T> List<T> listEvents(Class<T> type) {
         InterlockState replayed = new InterlockState(interlock.getModels());
         return interlock.getEntries().stream()
                 .flatMap(entry -> replayed.applyEntry(entry, entry.term()).events().stream())
                 .map(Event::resource)
-                .filter(Movement.class::isInstance)
-                .map(Movement.class::cast)
+                .filter(type::isInstance)
+                .map(type::cast)
                 .toList();
     }
 

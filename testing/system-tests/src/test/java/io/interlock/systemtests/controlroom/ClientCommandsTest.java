@@ -421,6 +421,9 @@ class ClientCommandsTest {
         assertThat(runCommand(2, "replay show --at yesterday")).contains("\"at\" is \"yesterday\"");
         assertThat(runCommand(0, "journal --device S20.33.F1.Q0 --kind tag,decision"))
                 .containsSubsequence("ADDED", "operator1", "REFUSED", "operator2", "REMOVED");
+        assertThat(runCommand(0, "journal --station S20 --event removed"))
+                .contains("painting")
+                .hasLineCount(2);
         runCommand(0, "journal export --by operator2 --station S20 --delimiter semicolon --output @journal.csv");
         assertThat(Files.readString(directory.resolve("journal.csv")))
                 .contains("\"DECISION\";\"REFUSED\"")

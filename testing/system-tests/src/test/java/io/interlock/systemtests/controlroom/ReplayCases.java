@@ -54,6 +54,8 @@ abstract class ReplayCases extends AbstractConsoleCases {
                 .content(UTF_8)
                 .contains("crew at the tower", "opened without a command");
 
+        browser.typeText("[name=event]", "refused" + Keys.ENTER);
+        browser.waitForElement("tbody:has([data-value=REFUSED]):not(:has([data-value=CLOSED]))");
         browser.clickElement("tr:has([data-value=REFUSED]) a");
         browser.waitForText(".replay-banner", "NOT LIVE");
         browser.waitForElement(SYMBOL + ".tripped.tagged.selected[data-reading=OPEN]");
@@ -63,7 +65,7 @@ abstract class ReplayCases extends AbstractConsoleCases {
         browser.saveScreenshot("replay-station");
         assertThat(browser.executeScript(
                         "return [...document.querySelectorAll('aside button')].map(button => button.textContent)"))
-                .isEqualTo(List.of("What if: Open", "What if: Close"));
+                .isEqualTo(List.of("Open?", "Close?"));
 
         browser.clickButton("Next event");
         browser.waitForText("aside .record", "refused");

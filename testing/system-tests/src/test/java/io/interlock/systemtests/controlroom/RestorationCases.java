@@ -15,7 +15,9 @@ abstract class RestorationCases extends AbstractConsoleCases {
 
         browser.clickElement("nav [href='#alarms']:not([data-count='0'])");
         browser.typeText("[name=text]", "s15. ");
-        browser.waitForElement("tbody:has([data-value=TRIP]):has([data-value=LOADS_LOST])");
+        // A later occurrence would stay unacknowledged.
+        browser.waitForText("tr:has([data-value=TRIP])", "S15.33.F2.Q0");
+        browser.waitForText("tr:has([data-value=LOADS_LOST])", "S15.F2");
         browser.clickButton("Acknowledge all…");
         browser.clickButton("Acknowledge all");
         browser.waitForText("tr:has([data-value=TRIP]):has([data-value=ACTIVE])", "Acknowledged by operator1");

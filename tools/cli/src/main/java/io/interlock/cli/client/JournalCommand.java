@@ -40,6 +40,13 @@ public final class JournalCommand extends ClientCommand {
             description = "${COMPLETION-CANDIDATES}.")
     private List<JournalRecord.Kind> kinds = new ArrayList<>();
 
+    @Option(
+            names = "--event",
+            paramLabel = "EVENT",
+            scope = ScopeType.INHERIT,
+            description = "Such as REFUSED or RAISED.")
+    private @Nullable String event;
+
     @Mixin
     private RecordFilters filters;
 
@@ -91,6 +98,7 @@ public final class JournalCommand extends ClientCommand {
 
     private QueryBuilder createQuery() {
         return filters.createQuery()
+                .addParameter("event", event)
                 .addParameter(
                         "kinds",
                         kinds.isEmpty()

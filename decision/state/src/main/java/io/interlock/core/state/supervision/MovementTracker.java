@@ -150,7 +150,7 @@ final class MovementTracker {
         boolean isTrip = isPossibleTrip(model.getSwitchKind(device), action, cause);
         boolean isWithinLimits = limits.hasToken(history);
         if (isTrip) {
-            boolean isChattering = (!isWithinLimits || history.omittedCount() > 0) && !history.isAtRest(logTimeMs);
+            boolean isChattering = !isWithinLimits || history.omittedCount() > 0;
             raiseTripAlarm(AlarmCode.TRIP, device, isChattering, "opened without a command");
             if (logTimeMs < history.repeatedTripUntilMs()) {
                 raiseTripAlarm(

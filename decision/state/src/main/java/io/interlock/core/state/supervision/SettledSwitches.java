@@ -56,15 +56,15 @@ public final class SettledSwitches {
         if (device == IdIndex.ABSENT) {
             return;
         }
-        if (isReclosed(device)) {
-            String station = model.getSwitch(device).station();
-            TRIP_CODES.forEach(code ->
-                    transaction.changeAlarm(AlarmChange.createWithdrawal(code, station, List.of(id), List.of())));
-        }
         if (isArchivingDue(device)) {
             PointHistory history = supervision.points.getHistory(device);
             transaction.emitEvent(requireNonNull(history.lastMovement()));
             supervision.points.setHistory(device, history.markArchived(limits.takeToken(history)));
+        }
+        if (isReclosed(device)) {
+            String station = model.getSwitch(device).station();
+            TRIP_CODES.forEach(code ->
+                    transaction.changeAlarm(AlarmChange.createWithdrawal(code, station, List.of(id), List.of())));
         }
     }
 
@@ -73,9 +73,12 @@ public final class SettledSwitches {
         return point != IdIndex.ABSENT && model.isSwitch(point) ? point : IdIndex.ABSENT;
     }
 
+    /** The closing must be archived, so the rate limit of movements also limits how often a trip alarm ends. */
     private boolean isReclosed(int device) {
+        PointHistory history = supervision.points.getHistory(device);
         return supervision.findKnownValue(device, tables) == Reading.CLOSED
-                && supervision.points.getHistory(device).isAtRest(logTimeMs);
+                && history.isAtRest(logTimeMs)
+                && history.findUnarchivedMovement() == null;
     }
 
     private boolean isArchivingDue(int device) {
