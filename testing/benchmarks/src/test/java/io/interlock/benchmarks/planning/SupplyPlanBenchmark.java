@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /**
  * Times the whole-grid supply plan after each seed's storm, runs it, and compares the result with an independent search.
- * Arguments: a station count or model file, the first seed and the seed count. An accident or a decided refusal ends the run.
+ * Arguments: a station count or model file, the first seed and the seed count. Any refusal or accident ends the run.
  */
 public final class SupplyPlanBenchmark {
     private static final double MIN_RESTORED_PERCENT = 99;
@@ -20,8 +20,8 @@ public final class SupplyPlanBenchmark {
         long firstSeed = Long.parseLong(args[1]);
         int restorableCount = 0;
         int missedCount = 0;
-        System.out.println(
-                "seed  plan ms  orders  steps  longest chain  restorable  missed 1st  missed  restored %  undecided");
+        double worstPercent = 100;
+        System.out.println("seed  plan ms  orders  steps  longest chain  restorable  missed 1st  missed  restored %");
         for (long seed = firstSeed; seed < firstSeed + Long.parseLong(args[2]); seed++) {
             RestorationTrial trial = new RestorationTrial(model, seed);
             long startNs = System.nanoTime();
@@ -29,10 +29,11 @@ public final class SupplyPlanBenchmark {
             double durationMs = (System.nanoTime() - startNs) / 1e6;
             RestorationTrial.Result result = trial.executePlans(plan);
             double percent = computeRestoredPercent(result.missedCount(), result.restorableCount());
+            worstPercent = Math.min(worstPercent, percent);
             restorableCount += result.restorableCount();
             missedCount += result.missedCount();
             System.out.printf(
-                    "%4d %8.0f %7d %6d %14d %11d %11d %7d %11.2f %10d%n",
+                    "%4d %8.0f %7d %6d %14d %11d %11d %7d %11.2f%n",
                     seed,
                     durationMs,
                     plan.orders().size(),
@@ -43,15 +44,13 @@ public final class SupplyPlanBenchmark {
                     result.restorableCount(),
                     result.missedByFirstPlanCount(),
                     result.missedCount(),
-                    percent,
-                    trial.getUndecidedCount());
+                    percent);
             if (Boolean.getBoolean("verbose")) {
                 result.explanations().forEach(group -> System.out.println("  missed " + group));
             }
         }
-        double totalPercent = computeRestoredPercent(missedCount, restorableCount);
-        System.out.printf("Restored %.2f%% of %d restorable loads%n", totalPercent, restorableCount);
-        System.exit(totalPercent >= MIN_RESTORED_PERCENT ? 0 : 1);
+        System.out.printf("Restored %.2f%% of %d restorable loads, and %.2f%% on the worst seed%n", computeRestoredPercent(missedCount, restorableCount), restorableCount, worstPercent);
+        System.exit(worstPercent >= MIN_RESTORED_PERCENT ? 0 : 1);
     }
 
     private static double computeRestoredPercent(int missedCount, int restorableCount) {

@@ -28,18 +28,13 @@ public final class OrderRunner {
 
     private OrderRunner() {}
 
-    /**
-     * Asserts that no step is refused or causes an accident, although each order obeys only its {@code waitsFor}.
-     *
-     * @return the number of undecided conflicts, after which the step was repeated
-     */
-    public static int runOrders(SimulatedGrid grid, SupplyPlan plan, long seed) {
+    /** Asserts that no step is refused or causes an accident, although each order obeys only its {@code waitsFor}. */
+    public static void runOrders(SimulatedGrid grid, SupplyPlan plan, long seed) {
         Random random = new Random(seed);
         List<PlannedOrder> waiting = new ArrayList<>(plan.orders());
         Collections.shuffle(waiting, random);
         List<RunningOrder> running = new ArrayList<>();
         Set<Integer> completed = new HashSet<>();
-        int undecidedCount = 0;
         while (completed.size() < plan.orders().size()) {
             waiting.removeIf(order -> running.size() < OPERATOR_COUNT
                     && completed.containsAll(order.waitsFor())
@@ -50,11 +45,6 @@ public final class OrderRunner {
                 next = running.get(random.nextInt(running.size()));
                 if (next.dispatched == null) {
                     next.dispatched = grid.dispatchStep(next.order.steps(), next.order.overrides(), next.stepIndex);
-                    if (next.dispatched.permit() == null) {
-                        next.dispatched = null;
-                        undecidedCount++;
-                        assertThat(running).as("commands under way").anyMatch(order -> order.dispatched != null);
-                    }
                 } else {
                     grid.completeCommand(next.dispatched);
                     next.dispatched = null;
@@ -64,6 +54,5 @@ public final class OrderRunner {
             running.remove(next);
             completed.add(next.order.number());
         }
-        return undecidedCount;
     }
 }

@@ -26,7 +26,6 @@ public final class RestorationTrial {
     private final SimulatedGrid grid;
     private final long seed;
     private final Storm storm;
-    private int undecidedCount;
 
     /** A load is missed if it is restorable but stays dead. {@code explanations} are the second plan's for those loads. */
     public record Result(
@@ -50,11 +49,6 @@ public final class RestorationTrial {
         storm.badQualityDevices().forEach(device -> grid.getInterlock().changePoint(device, PointValue.BAD_QUALITY));
         storm.chatteringDevices().forEach(device -> grid.getInterlock().changePoint(device, PointValue.INTERMEDIATE));
         grid.silenceStations(storm.getSilentStations());
-    }
-
-    /** Returns how often a step was repeated after an undecided conflict. */
-    public int getUndecidedCount() {
-        return undecidedCount;
     }
 
     public Storm getStorm() {
@@ -93,7 +87,7 @@ public final class RestorationTrial {
     /** Runs {@code plan}, asserts that what it says about each load is true in the field, and returns the live loads. */
     private Set<String> executePlan(SupplyPlan plan) {
         Set<String> liveBefore = grid.listLiveLoads();
-        undecidedCount += OrderRunner.runOrders(grid, plan, seed);
+        OrderRunner.runOrders(grid, plan, seed);
         Set<String> liveAfter = grid.listLiveLoads();
         Set<String> explained = plan.unsupplied().stream()
                 .flatMap(group -> group.loads().stream())

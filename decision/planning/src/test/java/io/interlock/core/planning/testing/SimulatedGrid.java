@@ -152,14 +152,13 @@ public final class SimulatedGrid {
         completeCommand(dispatchCommand(new ScheduleStep(device, Action.OPEN, false, null), true));
     }
 
-    /** Asserts that the step with {@code index} is dispatched, with an override only if {@code overrides} announces one, or has an undecided conflict. */
+    /** Asserts that the step with {@code index} is dispatched, with an override only if {@code overrides} announces one. */
     Decision dispatchStep(List<ScheduleStep> steps, List<Plan.RequiredOverride> overrides, int index) {
         return dispatchCommand(steps.get(index), overrides.stream().anyMatch(override -> override.step() == index + 1));
     }
 
     /** Moves the device of a dispatched command, and asserts that this causes no accident. */
     void completeCommand(Decision decision) {
-        assertThat(decision.reasons()).extracting(Reason::message).isEmpty();
         int device = getIndex(decision.device());
         assertThat(physics.findAccident(device, decision.synchronize()))
                 .as(decision.device())
@@ -170,9 +169,6 @@ public final class SimulatedGrid {
 
     private Decision dispatchCommand(ScheduleStep step, boolean mayOverride) {
         Decision decision = interlock.requestAndDispatch(step.device(), step.action(), step.synchronize());
-        if (decision.reasons().stream().anyMatch(reason -> reason.undecided() && reason.conflict() != null)) {
-            return decision;
-        }
         if (mayOverride && decision.outcome() == Outcome.REFUSED) {
             RuleOverride override = (RuleOverride) interlock.submitRequest(
                     "alice", new Request.RequestOverride(null, decision.decisionId(), "planned"));
