@@ -21,7 +21,8 @@ public final class SupplyPlanBenchmark {
         int restorableCount = 0;
         int missedCount = 0;
         double worstPercent = 100;
-        System.out.println("seed  plan ms  orders  steps  longest chain  restorable  missed 1st  missed  restored %");
+        System.out.println(
+                "seed  plan ms  orders  steps  longest chain  restorable  missed 1st  missed  lost  restored %");
         for (long seed = firstSeed; seed < firstSeed + Long.parseLong(args[2]); seed++) {
             RestorationTrial trial = new RestorationTrial(model, seed);
             long startNs = System.nanoTime();
@@ -33,7 +34,7 @@ public final class SupplyPlanBenchmark {
             restorableCount += result.restorableCount();
             missedCount += result.missedCount();
             System.out.printf(
-                    "%4d %8.0f %7d %6d %14d %11d %11d %7d %11.2f%n",
+                    "%4d %8.0f %7d %6d %14d %11d %11d %7d %5d %11.2f%n",
                     seed,
                     durationMs,
                     plan.orders().size(),
@@ -44,12 +45,15 @@ public final class SupplyPlanBenchmark {
                     result.restorableCount(),
                     result.missedByFirstPlanCount(),
                     result.missedCount(),
+                    result.lostCount(),
                     percent);
             if (Boolean.getBoolean("verbose")) {
                 result.explanations().forEach(group -> System.out.println("  missed " + group));
             }
         }
-        System.out.printf("Restored %.2f%% of %d restorable loads, and %.2f%% on the worst seed%n", computeRestoredPercent(missedCount, restorableCount), restorableCount, worstPercent);
+        System.out.printf(
+                "Restored %.2f%% of %d restorable loads, and %.2f%% on the worst seed%n",
+                computeRestoredPercent(missedCount, restorableCount), restorableCount, worstPercent);
         System.exit(worstPercent >= MIN_RESTORED_PERCENT ? 0 : 1);
     }
 

@@ -117,14 +117,22 @@ final class Energizer {
         if (study.isEnergized(hop.toNode())) {
             return true;
         }
-        // The disconnectors up to the next breaker close while they are dead.
+        // The disconnectors up to the next breaker close while they are dead. One that may bring voltage waits its
+        // turn.
         boolean isPrepared = sectionalizer.separateArea(hop.toNode())
                 && laterHops.stream()
-                        .takeWhile(later -> graph.isDisconnector(later.device()))
+                        .takeWhile(later -> graph.isDisconnector(later.device()) && !mayHaveVoltage(later.toNode()))
                         .allMatch(later -> graph.isClosed(later.device())
                                 || (sectionalizer.separateArea(later.toNode()) && closeSwitch(later)))
                 && relieveUnknownSwitches(hop.toNode());
         return isPrepared && closeSwitch(hop) && study.isEnergized(hop.toNode());
+    }
+
+    private boolean mayHaveVoltage(int deadNode) {
+        return uncertainNodes.get(deadNode)
+                || graph.getSwitches(deadNode)
+                        .anyMatch(device -> graph.mayConduct(device)
+                                && study.isEnergized(graph.getOtherTerminal(device, deadNode)));
     }
 
     /** Each bypass extends the area of {@code node}, which must then be separated again. */

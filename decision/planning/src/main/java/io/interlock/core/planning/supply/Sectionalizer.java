@@ -47,13 +47,16 @@ public final class Sectionalizer {
                         && graph.getTerminals(device)
                                 .allMatch(terminal ->
                                         blockers.isUsableDeadNode(terminal) && !hasBreakerToBlockedNode(terminal)));
-        Sequences.moveInAnyOrder(
-                plan,
-                graph.getBoundary(zone)
-                        .filter(blockers::canOpen)
-                        .filter(device ->
-                                !graph.isBreaker(device) && !isNeeded.test(graph.getOuterTerminal(device, zone))),
-                Action.OPEN);
+        int[] isolators = graph.getBoundary(zone)
+                .filter(blockers::canOpen)
+                .filter(device -> !graph.isBreaker(device) && !isNeeded.test(graph.getOuterTerminal(device, zone)))
+                .toArray();
+        if (!Sequences.moveInAnyOrder(plan, IntStream.of(isolators), Action.OPEN)) {
+            for (int isolator : isolators) {
+                int innerNode = graph.getOtherTerminal(isolator, graph.getOuterTerminal(isolator, zone));
+                plan.trySequence(() -> openUnloaded(isolator, findSeriesBreakers(collectProtectionZone(innerNode))));
+            }
+        }
     }
 
     /** Returns the usable dead nodes that {@code node} may reach. */
@@ -85,17 +88,30 @@ public final class Sectionalizer {
         if (graph.isLoadBreaking(device)) {
             return plan.moveDevice(device, Action.OPEN);
         }
-        IntSet zone = collectUsableNodes(innerNode, other -> !(graph.isLoadBreaking(other) && blockers.canOpen(other)));
-        int[] breakers = graph.getBoundary(zone)
-                .filter(graph::isLoadBreaking)
-                .filter(blockers::canOpen)
-                .toArray();
+        IntSet zone = collectProtectionZone(innerNode);
+        int[] breakers = findSeriesBreakers(zone);
         if (zone.intStream().noneMatch(isNeeded)) {
             return plan.moveDevices(
                     IntStream.of(breakers)
                             .filter(breaker -> graph.getTerminals(breaker).noneMatch(blockers::isBlocked)),
                     Action.OPEN);
         }
+        return openUnloaded(device, breakers);
+    }
+
+    private IntSet collectProtectionZone(int node) {
+        return collectUsableNodes(node, other -> !(graph.isLoadBreaking(other) && blockers.canOpen(other)));
+    }
+
+    private int[] findSeriesBreakers(IntSet zone) {
+        return graph.getBoundary(zone)
+                .filter(graph::isLoadBreaking)
+                .filter(blockers::canOpen)
+                .toArray();
+    }
+
+    /** Opens the disconnector {@code device}, after those of {@code breakers} that this needs. */
+    private boolean openUnloaded(int device, int[] breakers) {
         return plan.moveDevice(device, Action.OPEN)
                 || PlanMinimizer.tryMinimized(
                         plan,

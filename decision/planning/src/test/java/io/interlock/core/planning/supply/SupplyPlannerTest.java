@@ -24,6 +24,7 @@ import io.interlock.core.schedule.SupplyPlan.PlannedOrder;
 import io.interlock.core.schedule.SupplyPlan.Purpose;
 import io.interlock.core.schedule.SupplyPlan.UnsuppliedLoads;
 import io.interlock.core.schedule.SupplyRequest;
+import io.interlock.core.telemetry.PointValue;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,51 @@ class SupplyPlannerTest {
                 .containsExactly("A0", "B0");
     }
 
+    /** G - g -[G1]- -(G0)- bus with load D -(E0)- -[E9]- ==== L ==== far, in the silent station S with an earthing switch */
+    @Test
+    void unloadsTheDisconnectorThatIsolatesAPossibleEarth() {
+        SimulatedGrid chain = new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addDisconnector("G1", "g", "bay", CLOSED)
+                .addBreaker("G0", "bay", "bus", CLOSED)
+                .addLoad("D", "bus")
+                .addBreaker("E0", "bus", "exit", CLOSED)
+                .addDisconnector("E9", "exit", "near", CLOSED)
+                .selectStation("S")
+                .addEarthingSwitch("S8", "far", OPEN)
+                .addSensor("V", "far")
+                .addLine("L", "near", "far")
+                .buildDefinition());
+        Stream.of("G0", "G1").forEach(chain::switchOff);
+        chain.releaseSwitches(List.of("G0", "G1"));
+        chain.silenceStations(List.of("S"));
+        SupplyPlan plan = SupplyPlanner.createPlan(chain.getState(), new SupplyRequest(null, null));
+        OrderRunner.runOrders(chain, plan, 1);
+        assertThat(listDevices(plan)).containsExactly("E0", "E9", "G1", "G0");
+    }
+
+    /** The load's selector T1 on bus1 is in travel, so its supply must come through T2 from bus2, which only L2 can feed. */
+    @Test
+    void energizesABusbarBeforeJoiningItToAnUncertainVoltage() {
+        SimulatedGrid station = new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addBreaker("L0", "g", "line", CLOSED)
+                .addDisconnector("L1", "line", "bus1", CLOSED)
+                .addDisconnector("L2", "line", "bus2", OPEN)
+                .addDisconnector("T1", "bus1", "bay", CLOSED)
+                .addDisconnector("T2", "bus2", "bay", OPEN)
+                .addBreaker("T0", "bay", "load", CLOSED)
+                .addLoad("D", "load")
+                .addSensor("V", "bus2")
+                .buildDefinition());
+        station.tripBreakers("T0");
+        station.releaseSwitches(List.of("T0"));
+        station.getInterlock().changePoint("T1", PointValue.INTERMEDIATE);
+        SupplyPlan plan = SupplyPlanner.createPlan(station.getState(), new SupplyRequest(null, null));
+        OrderRunner.runOrders(station, plan, 1);
+        assertThat(listDevices(plan)).containsExactly("L2", "T2", "T0");
+    }
+
     @Test
     void limitsAPlanToALoadOrAStation() {
         tripAndRelease("B0", "B1", "B2", "C0");
@@ -149,6 +195,7 @@ class SupplyPlannerTest {
         for (int seed = 1; seed <= 6; seed++) {
             RestorationTrial trial = new RestorationTrial(GridGenerator.generate(80, seed), seed);
             RestorationTrial.Result result = trial.executePlans(trial.createPlan());
+            assertThat(result.lostCount()).isZero();
             restorableCount += result.restorableCount();
             missedCount += result.missedCount();
         }

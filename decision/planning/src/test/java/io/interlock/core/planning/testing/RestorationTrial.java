@@ -6,6 +6,7 @@ import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.planning.supply.SupplyPlanner;
+import io.interlock.core.schedule.PlanNote;
 import io.interlock.core.schedule.SupplyPlan;
 import io.interlock.core.schedule.SupplyRequest;
 import io.interlock.core.telemetry.PointValue;
@@ -27,11 +28,17 @@ public final class RestorationTrial {
     private final long seed;
     private final Storm storm;
 
-    /** A load is missed if it is restorable but stays dead. {@code explanations} are the second plan's for those loads. */
+    /**
+     * A load is missed if it is restorable but stays dead, or if a plan cut its uncertain supply.
+     *
+     * @param lostCount the missed loads that had supply before the plans
+     * @param explanations the second plan's for the missed loads
+     */
     public record Result(
             int restorableCount,
             int missedByFirstPlanCount,
             int missedCount,
+            int lostCount,
             List<SupplyPlan.UnsuppliedLoads> explanations) {}
 
     public RestorationTrial(ModelDefinition model, long seed) {
@@ -70,7 +77,9 @@ public final class RestorationTrial {
     /** Runs {@code firstPlan}, and a new plan after it, since sensors then show where voltage has passed unknown switches. */
     public Result executePlans(SupplyPlan firstPlan) {
         Set<String> restorable = findRestorableLoads();
+        Set<String> liveBefore = grid.listLiveLoads();
         Set<String> missed = new TreeSet<>(restorable);
+        missed.addAll(liveBefore);
         missed.removeAll(executePlan(firstPlan));
         int firstMissedCount = missed.size();
         SupplyPlan secondPlan = createPlan();
@@ -79,6 +88,7 @@ public final class RestorationTrial {
                 restorable.size(),
                 firstMissedCount,
                 missed.size(),
+                (int) missed.stream().filter(liveBefore::contains).count(),
                 secondPlan.unsupplied().stream()
                         .filter(group -> group.loads().stream().anyMatch(missed::contains))
                         .toList());
@@ -86,7 +96,8 @@ public final class RestorationTrial {
 
     /** Runs {@code plan}, asserts that what it says about each load is true in the field, and returns the live loads. */
     private Set<String> executePlan(SupplyPlan plan) {
-        Set<String> liveBefore = grid.listLiveLoads();
+        Set<String> liveBefore = new TreeSet<>(grid.listLiveLoads());
+        liveBefore.removeAll(OutageTrial.listIds(plan.sideEffects(), PlanNote.Kind.LOAD_LOST));
         OrderRunner.runOrders(grid, plan, seed);
         Set<String> liveAfter = grid.listLiveLoads();
         Set<String> explained = plan.unsupplied().stream()
