@@ -191,7 +191,7 @@ export function createOrderPage(orderId) {
       verdict,
       run.error && createElement("p", { class: "reason", role: "alert" }, run.error),
       check && [
-        createConclusion(check.report),
+        !isStoppedOrder(check.order) && createConclusion(check.report),
         check.permit &&
           createElement(
             "p",

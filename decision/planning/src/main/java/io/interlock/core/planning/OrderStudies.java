@@ -1,10 +1,13 @@
 package io.interlock.core.planning;
 
 import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.User;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.rules.Reason;
 import io.interlock.core.schedule.OrderCheck;
 import io.interlock.core.schedule.Plan;
 import io.interlock.core.schedule.PlanNote;
@@ -25,9 +28,14 @@ public final class OrderStudies {
     public static OrderCheck checkOrder(InterlockState state, SwitchingOrder order, User user) {
         int nextIndex = OrderRules.findNextStep(state, order);
         List<Permit> permits = OrderRules.listOutstandingPermits(state, order);
-        ScheduleReport report = nextIndex == order.stepCount()
-                ? new ScheduleReport(state.getVersion(), true, true, null, List.of())
-                : ScheduleChecker.checkRemainingSteps(state, order.steps(), nextIndex, permits);
+        ScheduleReport report;
+        if (order.stopReason() != null) {
+            report = reportStop(state, order);
+        } else if (nextIndex == order.stepCount()) {
+            report = new ScheduleReport(state.getVersion(), true, true, null, List.of());
+        } else {
+            report = ScheduleChecker.checkRemainingSteps(state, order.steps(), nextIndex, permits);
+        }
         String approvalDefect = OrderRules.findApprovalDefect(state, order);
         return new OrderCheck(
                 OrderRules.markDepartures(state, order),
@@ -51,6 +59,18 @@ public final class OrderStudies {
             throw RejectedException.createConflict("Order " + order.id() + " has moved no device");
         }
         return ScheduleReverser.reverseSchedule(state, Schedule.of(steps));
+    }
+
+    /** Refuses the interrupted step, so that a client which reads only the report stops too. */
+    private static ScheduleReport reportStop(InterlockState state, SwitchingOrder order) {
+        int index = (int) order.steps().stream()
+                .takeWhile(step -> !step.hasUnresolvedInterruption())
+                .count();
+        ScheduleStep step = Schedule.of(order.steps()).steps().get(index);
+        Reason reason = Reason.of(ReasonCode.TAGGED, "The order has stopped. " + order.stopReason());
+        String station = state.getPointStatus(step.device()).station();
+        var result = new ScheduleReport.StepResult(index + 1, step, station, Outcome.REFUSED, List.of(reason), false);
+        return new ScheduleReport(state.getVersion(), false, false, index + 1, List.of(result));
     }
 
     private static List<PlanNote> listSideEffects(InterlockState state, ScheduleReport report) {

@@ -1,5 +1,6 @@
 package io.interlock.core.api;
 
+import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.topology.TopologyState;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record PointStatus(
         String id,
         String station,
-        boolean loadBreaking,
+        @SinceLevel(3) boolean loadBreaking,
         Reading reading,
         @Nullable LastKnownValue lastKnown,
         @Nullable Movement lastMovement,

@@ -125,7 +125,7 @@ public final class OrdersCommand extends SteppingCommand {
         return runWithSession(session -> {
             while (true) {
                 OrderCheck check = session.getOrders().checkOrder(orderId).join();
-                if (isStopped(check.order()) || !isRunnable(check.report(), justification)) {
+                if (!isRunnable(check.report(), justification)) {
                     return printCheck(check);
                 }
                 if (check.order().state() != SwitchingOrder.State.IN_PROGRESS
@@ -227,10 +227,10 @@ public final class OrdersCommand extends SteppingCommand {
         if (!check.unauthorizedSteps().isEmpty()) {
             printHint("warning: you have no authority for the steps " + check.unauthorizedSteps());
         }
-        List<String> obstacles = new ArrayList<>(listInterruptions(check.order()));
-        if (isStopped(check.order())) {
-            obstacles.add("The order has stopped. Remove the cause, or use 'orders resume' or 'orders cancel'.");
-        }
+        List<String> obstacles = new ArrayList<>(
+                isStopped(check.order())
+                        ? List.of("Remove the cause, or use 'orders resume' or 'orders cancel'.")
+                        : listInterruptions(check.order()));
         if (check.approvalDefect() != null) {
             obstacles.add(check.approvalDefect());
         }
