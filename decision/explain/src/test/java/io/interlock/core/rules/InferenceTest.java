@@ -5,12 +5,10 @@ import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.kernel.logic.Atom;
-import io.interlock.core.kernel.logic.Footprint;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Gain;
-import io.interlock.core.kernel.logic.Influence;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.logic.ProofChecker;
@@ -35,7 +33,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -129,7 +126,6 @@ class InferenceTest {
             Command command = new Command(device, status == 0 ? Action.CLOSE : Action.OPEN, false);
             Movement movement = Movement.of(model, command);
             Facts permitted = facts.withStatus(device, status | Status.of(command));
-            Influence influence = new Influence(movement, permitted, traversal, 128);
             for (int count = 0; count < 8; count++) {
                 Formula formula = random.nextBoolean() ? createFormula() : anyOf(createFormula(), createFormula());
                 IntList activePoints = selectPoints();
@@ -138,27 +134,12 @@ class InferenceTest {
                         .withValues(activePoints, true);
                 WorldSet unmoved = new WorldSet(facts).withValues(activePoints, true);
                 if (holdsIn(formula, moved) && !holdsIn(formula, unmoved)) {
-                    assertThat(holdsIn(new Gain(movement, status == 0, influence).deriveFormula(formula), unmoved))
+                    assertThat(holdsIn(new Gain(movement, status == 0).deriveFormula(formula), unmoved))
                             .as("%s", formula)
-                            .isTrue();
-                    Set<IntSet> regions = influence.findRegions(new Footprint(formula));
-                    assertThat(regions == null || regions.stream().anyMatch(region -> hasEndIn(formula, region)))
                             .isTrue();
                 }
             }
         });
-    }
-
-    private static boolean hasEndIn(Formula formula, IntSet region) {
-        return switch (formula) {
-            case Literal literal ->
-                region.contains(literal.atom().start())
-                        || region.contains(literal.atom().target());
-            case Formula.Junction junction ->
-                junction.operands().stream().anyMatch(operand -> hasEndIn(operand, region));
-            case Formula.Deferred deferred -> hasEndIn(deferred.getFormula(), region);
-            case Formula.Quantifier quantifier -> hasEndIn(quantifier.createBody(0), region);
-        };
     }
 
     private Formula createFormula() {

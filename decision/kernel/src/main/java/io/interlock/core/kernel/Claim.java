@@ -30,8 +30,8 @@ public record Claim(Kind kind, ReasonCode rule, @Nullable OutstandingCommand per
         PERMIT_STILL_PASSES,
         /** The command does not violate the state rule with live sensors taken as unknown. */
         PASSES_WITHOUT_SENSORS,
-        /** The command removes no bypass of an uncertain disconnector, and turns no live sensor into a source. */
-        ONLY_REDUCES_CURRENT,
+        /** A fact about the surroundings of the command, which spares the proofs for many permits. */
+        LEMMA,
         /** The command does not endanger the permit. */
         NO_CONFLICT,
         /** For some positions of the permitted devices, the permit violates the rule without the command too. */

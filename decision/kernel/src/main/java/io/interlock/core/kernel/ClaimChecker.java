@@ -1,11 +1,13 @@
 package io.interlock.core.kernel;
 
+import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.ProofChecker;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Support;
+import io.interlock.core.kernel.rules.ReasonCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 record ClaimChecker(Prover prover, Traversal traversal) {
     boolean isProven(Claim claim) {
         return isProven(claim, claim.facts());
+    }
+
+    /** Returns whether no world of {@code facts} satisfies {@code formula}, which only serves to save work. */
+    boolean isLemmaProven(Formula formula, Facts facts) {
+        return isProven(new Claim(Claim.Kind.LEMMA, ReasonCode.PERMIT_CONFLICT, null, facts, formula));
     }
 
     /** Returns the support of a valid proof of {@code claim}, or null. */

@@ -15,7 +15,6 @@ import io.interlock.core.kernel.PermitIndex.Group;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Gain;
-import io.interlock.core.kernel.logic.Influence;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.logic.View;
@@ -34,26 +33,20 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the outstanding permits that one movement may endanger. */
 final class ConflictCheck {
-    /** A region of {@link Influence} that needs more steps counts as the whole grid. */
-    private static final int MAX_INFLUENCE_STEPS = 2_048;
-
     private final Movement movement;
     private final Facts facts;
     private final Map<ReasonCode, Support> supports;
     private final PermitIndex index;
     private final ClaimChecker checker;
-    private final Influence influence;
+    private final ExposedRegions regions;
     private final Map<Condition, Boolean> conditions =
             new EnumMap<>(Map.of(Condition.NEVER, false, Condition.ALWAYS, true));
-    private final Map<ReasonCode, Optional<Set<IntSet>>> holdRegions = new EnumMap<>(ReasonCode.class);
-
     /** {@code facts} are the current ones, without a permit for {@code movement}. {@code supports} prove its own rules. */
     ConflictCheck(
             Movement movement,
@@ -66,11 +59,7 @@ final class ConflictCheck {
         this.supports = supports;
         this.index = index;
         this.checker = checker;
-        influence = new Influence(
-                movement,
-                movement.device() == IdIndex.ABSENT ? facts : addPermit(facts),
-                checker.traversal(),
-                MAX_INFLUENCE_STEPS);
+        regions = new ExposedRegions(movement, facts, checker);
     }
 
     /** Returns the claims without a proof. It omits some only after one that refuses the movement. */
@@ -128,21 +117,15 @@ final class ConflictCheck {
         if (unproven.isEmpty() || !countsConflict(group.category())) {
             return;
         }
-        ReasonCode rule = group.category().rule();
-        Set<IntSet> regions = rule == ReasonCode.TAGGED
-                ? holdRegions
-                        .computeIfAbsent(rule, unused -> Optional.ofNullable(influence.findHoldRegions()))
-                        .orElse(null)
-                : null;
-        regions = regions == null && rule.getRule().isDefinedOnOneWorld()
-                ? influence.findRegions(group.footprint())
-                : regions;
-        for (IntSet region : regions == null ? Set.of(unproven.keySet()) : regions) {
-            (region.size() < unproven.size() ? region : unproven.keySet()).forEach(node -> {
-                if (region.contains(node)) {
-                    candidates.addAll(unproven.getOrDefault(node, Set.of()));
-                }
-            });
+        List<Exposure> exposures =
+                movement.isClose() ? Exposure.listForClose(group.category()) : Exposure.listForOpen(group.category());
+        for (int index = 0; exposures == null || index < exposures.size(); index++) {
+            IntSet nodes = exposures == null ? null : regions.findNodes(exposures.get(index));
+            if (nodes == null) {
+                unproven.values().forEach(candidates::addAll);
+                return;
+            }
+            nodes.forEach(node -> candidates.addAll(unproven.getOrDefault(node, Set.of())));
         }
     }
 
@@ -171,22 +154,12 @@ final class ConflictCheck {
     private boolean onlyReducesCurrent() {
         Frame after = movement.getFrameAfter();
         Frame switchyard = after.withView(View.SWITCHES_ONLY);
-        return movement.isEarthingSwitch()
-                || checker.isProven(new Claim(
-                        Kind.ONLY_REDUCES_CURRENT,
-                        ReasonCode.DISCONNECTOR_UNDER_LOAD,
-                        null,
-                        facts,
-                        anyOf(
-                                allOf(
-                                        switchyard.withMode(Mode.POSSIBLE).connects(movement.node1(), movement.node2()),
-                                        not(switchyard
-                                                .withMode(Mode.CERTAIN)
-                                                .connects(movement.node1(), movement.node2()))),
-                                movement.matchEitherSide((near, far) -> allOf(
-                                        not(after.reaches(near, SOURCE)),
-                                        after.reaches(near, LIVE_SENSOR),
-                                        after.reaches(far, SOURCE))))));
+        Formula mayRemoveBypass = allOf(
+                switchyard.withMode(Mode.POSSIBLE).connects(movement.node1(), movement.node2()),
+                not(switchyard.withMode(Mode.CERTAIN).connects(movement.node1(), movement.node2())));
+        Formula leavesSensor = movement.matchEitherSide((near, far) ->
+                allOf(not(after.reaches(near, SOURCE)), after.reaches(near, LIVE_SENSOR), after.reaches(far, SOURCE)));
+        return movement.isEarthingSwitch() || checker.isLemmaProven(anyOf(mayRemoveBypass, leavesSensor), facts);
     }
 
     /** Either of two claims excludes a conflict. That the permit still passes is simpler, and its support can be kept. */
@@ -198,7 +171,7 @@ final class ConflictCheck {
         if (isCached(obligation, moved)) {
             return null;
         }
-        Formula gain = new Gain(movement, readsOpen || movement.device() == IdIndex.ABSENT, influence)
+        Formula gain = new Gain(movement, readsOpen || movement.device() == IdIndex.ABSENT)
                 .deriveFormula(obligation.createFormula(facts.getModel()));
         Claim claim = new Claim(Kind.NO_CONFLICT, obligation.category.rule(), obligation.permit, view, gain);
         BooleanSupplier stillPasses = () -> index.proveObligation(obligation, Kind.PERMIT_STILL_PASSES, moved, checker);

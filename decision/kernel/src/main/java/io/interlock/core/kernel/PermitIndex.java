@@ -2,7 +2,6 @@ package io.interlock.core.kernel;
 
 import io.interlock.core.kernel.Obligation.Category;
 import io.interlock.core.kernel.Obligation.Scope;
-import io.interlock.core.kernel.logic.Footprint;
 import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
@@ -59,7 +58,7 @@ final class PermitIndex {
     private long changeCount = Integer.MIN_VALUE;
 
     /** The unproven obligations of one category. */
-    record Group(Category category, Footprint footprint, Int2ObjectMap<Set<Obligation>> unprovenByNode) {}
+    record Group(Category category, boolean isVacuous, Int2ObjectMap<Set<Obligation>> unprovenByNode) {}
 
     PermitIndex(NetworkState state, RuleModes modes, SupportCache cache) {
         this.state = state;
@@ -140,7 +139,7 @@ final class PermitIndex {
                         if ((scope != Scope.ADJACENT
                                         || (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL && movement.isConnecting()))
                                 && obligation.category.countsForAnyCommand()
-                                && !getGroup(obligation).footprint().isEmpty()
+                                && !getGroup(obligation).isVacuous()
                                 && !obligation.isExempt(current)) {
                             obligations.add(obligation);
                             added.add(obligation);
@@ -190,7 +189,7 @@ final class PermitIndex {
                 obligation.category,
                 category -> new Group(
                         category,
-                        new Footprint(obligation.createFormula(state.getModel())),
+                        obligation.createFormula(state.getModel()).isConstant(false),
                         new Int2ObjectLinkedOpenHashMap<>()));
     }
 }

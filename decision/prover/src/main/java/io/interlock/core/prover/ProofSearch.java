@@ -30,6 +30,9 @@ public final class ProofSearch implements Prover {
     /** The steps for a result that cannot change the outcome. See journal/proofs.md. */
     private static final long SHORT_SEARCH_STEPS = 20_000;
 
+    /** The steps for a proof that only saves later work. */
+    private static final long OPTIONAL_SEARCH_STEPS = 1_500;
+
     private final Workspace workspace;
     private long stepLimit;
     private final Predicate<ReasonCode> isLocked;
@@ -61,16 +64,18 @@ public final class ProofSearch implements Prover {
     @Override
     public List<Step> findProof(Claim claim) {
         Solution solution = switch (claim.kind()) {
-            case PASSES_WITHOUT_SENSORS, ONLY_REDUCES_CURRENT -> solveBriefly(claim.formula(), claim.facts());
+            case PASSES_WITHOUT_SENSORS -> solveBriefly(claim.formula(), claim.facts());
             case COMMAND_PASSES, NO_FURTHER_ELEMENT ->
                 selectUnknownValues(claim, solveFormula(claim.formula(), claim.facts()));
             case INDEPENDENT_OF_UNKNOWNS, ALREADY_VIOLATED ->
                 solveFormula(not(claim.formula()), claim.facts()) instanceof Solution.Witness witness
                         ? proveForPositions(not(claim.formula()), claim.facts(), witness.activePoints())
                         : new Solution.Undecided();
-            case PERMIT_PASSES ->
+            case PERMIT_PASSES, LEMMA ->
                 solveWithin(
-                        claim.formula(), claim.facts(), new Budget(workspace, Math.min(stepLimit, SHORT_SEARCH_STEPS)));
+                        claim.formula(),
+                        claim.facts(),
+                        new Budget(workspace, Math.min(stepLimit, OPTIONAL_SEARCH_STEPS)));
             case PERMIT_STILL_PASSES, NO_CONFLICT -> selectUnknownValues(claim, solveConflict(claim));
         };
         solutions.put(new ClaimKey(claim), solution);

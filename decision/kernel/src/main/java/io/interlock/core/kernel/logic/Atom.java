@@ -19,11 +19,6 @@ public record Atom(
         return features == Feature.NONE;
     }
 
-    /** Returns a number that is equal for atoms that differ only in their nodes, mode and fixed positions. */
-    int getKind() {
-        return (features << 8) | (frame.view().ordinal() << 1) | (ignoredNodes == null ? 0 : 1);
-    }
-
     /** Returns this atom with fewer kinds of target.  */
     public Atom withoutFeatures(int removedFeatures) {
         return new Atom(frame, start, features & ~removedFeatures, target, ignoredNodes);

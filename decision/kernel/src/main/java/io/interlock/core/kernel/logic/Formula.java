@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement about one world, in negation normal form. */
@@ -26,13 +25,12 @@ public sealed interface Formula {
 
     /**
      * The junction of {@code body} over the elements of {@code domain}. The domain only saves work: an element outside
-     * it must not affect the result. For all elements, the body must be the same formula except for their own nodes.
+     * it must not affect the result.
      */
     final class Quantifier implements Formula {
         private final boolean isAll;
         private final Domain domain;
         private final IntFunction<Formula> body;
-        private volatile @Nullable List<Literal> sampleLiterals;
 
         public Quantifier(boolean isAll, Domain domain, IntFunction<Formula> body) {
             this.isAll = isAll;
@@ -50,26 +48,6 @@ public sealed interface Formula {
 
         public Formula createBody(int element) {
             return body.apply(element);
-        }
-
-        /** Returns the literals of the body for element 0, which stands for all.  */
-        List<Literal> getSampleLiterals() {
-            List<Literal> literals = sampleLiterals;
-            if (literals == null) {
-                literals = streamLiterals(createBody(0)).distinct().toList();
-                sampleLiterals = literals;
-            }
-            return literals;
-        }
-
-        private static Stream<Literal> streamLiterals(Formula formula) {
-            return switch (formula) {
-                case Literal literal -> Stream.of(literal);
-                case Junction junction -> junction.operands().stream().flatMap(Quantifier::streamLiterals);
-                case Deferred deferred -> streamLiterals(deferred.getFormula());
-                case Quantifier nested ->
-                    throw new IllegalArgumentException("a quantifier over " + nested.domain + " is nested in another");
-            };
         }
     }
 

@@ -3,14 +3,17 @@ package io.interlock.core.kernel.logic;
 import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static io.interlock.core.kernel.logic.Formula.not;
+import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
 import io.interlock.core.kernel.logic.Formula.Deferred;
 import io.interlock.core.kernel.logic.Formula.Junction;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Formula.Quantifier;
+import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * Derives, from any formula, the formula "it is true with a device moved, and false with that device unmoved". This
@@ -18,7 +21,7 @@ import java.util.function.IntPredicate;
  *
  * @param readsOpen whether the possible graph lacks the device while it has no permit
  */
-public record Gain(Movement movement, boolean readsOpen, Influence influence) {
+public record Gain(Movement movement, boolean readsOpen) {
     public Formula deriveFormula(Formula formula) {
         return switch (formula) {
             case Literal literal -> deriveLiteral(literal);
@@ -37,15 +40,10 @@ public record Gain(Movement movement, boolean readsOpen, Influence influence) {
     }
 
     private Formula deriveElements(Quantifier quantifier) {
-        IntPredicate isInfluenced = influence.selectElements(quantifier);
-        return isInfluenced == null
-                ? Formula.of(false)
-                : new Quantifier(
-                        false,
-                        fixDomain(quantifier.getDomain(), !quantifier.isAll()),
-                        element -> isInfluenced.test(element)
-                                ? Formula.defer(() -> deriveBody(quantifier.createBody(element)))
-                                : Formula.of(false));
+        return new Quantifier(
+                false,
+                fixDomain(quantifier.getDomain(), !quantifier.isAll()),
+                element -> Formula.defer(() -> deriveBody(quantifier.createBody(element))));
     }
 
     /** Most bodies are false with the device moved, which is cheaper to show than the lack of a gain. */
@@ -70,22 +68,18 @@ public record Gain(Movement movement, boolean readsOpen, Influence influence) {
 
     /** With the device closed, {@code atom} holds if {@link #avoidsDevice} or this formula does. */
     private Formula usesDevice(Atom atom) {
-        if (!influence.mayEnterDevice(atom, movement.node1()) && !influence.mayEnterDevice(atom, movement.node2())) {
-            return Formula.of(false);
+        Frame open = atom.frame().withPosition(movement.device(), false);
+        Movement.SidedFormula entersDevice =
+                (near, far) -> allOf(not(avoidsDevice(atom, near)), open.connects(atom.start(), near));
+        if (movement.isEarthingSwitch()) {
+            boolean isTarget = (atom.features() & (movement.isClose() ? EARTH : EARTH | REPORTED_EARTH)) != 0;
+            return isTarget ? entersDevice.createFormula(movement.node1(), IdIndex.ABSENT) : Formula.of(false);
         }
-        Movement.SidedFormula entersDevice = (near, far) -> {
-            if (!influence.mayEnterDevice(atom, near)) {
-                return Formula.of(false);
-            }
-            Frame open = atom.frame().withPosition(movement.device(), false);
-            Formula leavesDevice = movement.isEarthingSwitch()
-                    ? Formula.of(true)
-                    : allOf(avoidsDevice(atom, far), not(open.connects(near, far)));
-            return allOf(leavesDevice, not(avoidsDevice(atom, near)), open.connects(atom.start(), near));
-        };
-        return movement.isEarthingSwitch()
-                ? entersDevice.createFormula(movement.node1(), IdIndex.ABSENT)
-                : movement.matchEitherSide(entersDevice);
+        EdgeKind kind = movement.kind() == SwitchKind.BREAKER ? EdgeKind.BREAKER : EdgeKind.ISOLATOR;
+        return open.view().getValue(kind.ordinal()) != Truth.UNCERTAIN
+                ? Formula.of(false)
+                : movement.matchEitherSide((near, far) -> allOf(
+                        avoidsDevice(atom, far), not(open.connects(near, far)), entersDevice.createFormula(near, far)));
     }
 
     /** {@code start} reaches a target of {@code atom} with the device open. */

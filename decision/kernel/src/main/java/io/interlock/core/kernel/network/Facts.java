@@ -7,6 +7,7 @@ import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -101,21 +102,25 @@ public record Facts(
         return (features & Feature.TAGS) != 0 && hasAnyFlag(state.getNodeKey(node), features & Feature.TAGS);
     }
 
-    /** Returns all nodes that can have one of {@code features}, or null unless portable earths are the only such nodes. */
+    /** Returns all nodes that can have one of {@code features}, or null if no short list has them. */
     public @Nullable IntList listCarrierNodes(int features) {
         if (features == HOLD && !hasAnyFlag(state.getGridKey(), HOLD)) {
             return IntList.of();
         }
-        int absentFeatures =
-                (EARTH | REPORTED_EARTH | LIVE_SENSOR) & ~getFeatureIndex().getModelFeatures();
-        if ((features & ~absentFeatures) != 0 || replacedKey >= state.getNodeKey(0)) {
+        int switched = features & (getFeatureIndex().getModelFeatures() | ~(EARTH | REPORTED_EARTH | LIVE_SENSOR));
+        if ((switched & ~REPORTED_EARTH) != 0
+                || replacedKey >= state.getNodeKey(0)
+                || substitution == Substitution.UNKNOWN_POINTS_ACTIVE) {
             return null;
-        }
-        if ((features & (EARTH | REPORTED_EARTH)) == 0 || !hasAnyFlag(state.getGridKey(), EARTH)) {
+        } else if (switched == 0 && (features == LIVE_SENSOR || !hasAnyFlag(state.getGridKey(), EARTH))) {
             return IntList.of();
         }
         recordUnwatchableRead();
-        return state.getEarthedNodes();
+        IntList nodes = new IntArrayList(state.getEarthedNodes());
+        state.streamClosedEarths()
+                .filter(earth -> hasAnyFlag(earth, Status.ACTIVE))
+                .forEach(earth -> nodes.add(getModel().getNode1(earth)));
+        return nodes;
     }
 
     /** Returns the switches in travel. */

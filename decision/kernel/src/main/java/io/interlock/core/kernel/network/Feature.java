@@ -36,9 +36,6 @@ public final class Feature {
     /** A {@link #LIVE_SENSOR} that reads LIVE. */
     public static final int REPORTED_LIVE_SENSOR = 1 << 12;
 
-    /** The highest flag. */
-    public static final int LAST = REPORTED_LIVE_SENSOR;
-
     /** The features that a hold or a portable earth gives a node. */
     public static final int TAGS = EARTH | REPORTED_EARTH | HOLD | HELD_LOAD;
 

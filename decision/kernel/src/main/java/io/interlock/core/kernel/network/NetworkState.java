@@ -9,7 +9,6 @@ import io.interlock.core.model.GridModel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -42,6 +41,10 @@ public class NetworkState {
     private final BitSet outOfServiceSensors = new BitSet();
     private final BitSet taggedDevices = new BitSet();
     private final IntSet travelingDevices = new IntOpenHashSet();
+
+    /** The earthing switches that read CLOSED, now or in any retained readings. */
+    private final IntSet closedEarths = new IntOpenHashSet();
+
     private final Int2ObjectMap<List<OutstandingCommand>> outstandingByDevice = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<List<String>> portableEarthsByNode = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<List<Hold>> holdsBySection = new Int2ObjectOpenHashMap<>();
@@ -50,7 +53,6 @@ public class NetworkState {
     private final int[] changedKeys = new int[CHANGE_LOG_CAPACITY];
 
     private long changeCount;
-    private IntList earthedNodes = IntList.of();
 
     /** Creates a state in which no point has reported. */
     public NetworkState(GridModel model) {
@@ -75,7 +77,7 @@ public class NetworkState {
         outstandingByDevice.putAll(original.outstandingByDevice);
         portableEarthsByNode.putAll(original.portableEarthsByNode);
         holdsBySection.putAll(original.holdsBySection);
-        earthedNodes = original.earthedNodes;
+        closedEarths.addAll(original.closedEarths);
     }
 
     public final GridModel getModel() {
@@ -225,15 +227,17 @@ public class NetworkState {
 
     /** Returns the nodes with a portable earth. */
     public final IntList getEarthedNodes() {
-        return earthedNodes;
+        return IntList.of(portableEarthsByNode.keySet().toIntArray());
+    }
+
+    final IntStream streamClosedEarths() {
+        return closedEarths.intStream();
     }
 
     private void setPortableEarths(int node, Stream<String> earthIds) {
         storeList(portableEarthsByNode, node, earthIds.distinct().sorted().toList());
         setTagFeatures(getNodeKey(node), EARTH | REPORTED_EARTH, portableEarthsByNode.containsKey(node));
-        earthedNodes = IntImmutableList.toList(
-                portableEarthsByNode.keySet().intStream().sorted());
-        setTagFeatures(getGridKey(), EARTH, !earthedNodes.isEmpty());
+        setTagFeatures(getGridKey(), EARTH, !portableEarthsByNode.isEmpty());
     }
 
     private void setTagFeatures(int key, int features, boolean isPresent) {
@@ -243,6 +247,13 @@ public class NetworkState {
     }
 
     private void updatePoint(int point) {
+        if (featureIndex.getPointFeatures(point) == (EARTH | REPORTED_EARTH)) {
+            closedEarths.remove(point);
+            if (getReading(point) == Reading.CLOSED
+                    || retainedReadings.findReading(point, Long.MIN_VALUE) == Reading.CLOSED) {
+                closedEarths.add(point);
+            }
+        }
         setStatus(point, Status.of(isOutOfService(point) ? Reading.DEAD : getReading(point), getOutstanding(point)));
     }
 

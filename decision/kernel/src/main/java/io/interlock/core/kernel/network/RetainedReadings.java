@@ -20,7 +20,7 @@ public final class RetainedReadings {
     /** {@code point} read {@code reading} until the log entry {@code lossVersion} made it unknown. */
     public record RetainedReading(int point, Reading reading, long lossVersion) {}
 
-    /** {@code listener} gets each point whose value is discarded without a change of its effective reading. */
+    /** {@code listener} gets each point whose value may be added or discarded without a change of its effective reading. */
     RetainedReadings(Int2ObjectLinkedOpenHashMap<RetainedReading> entriesByPoint, IntConsumer listener) {
         this.entriesByPoint = entriesByPoint;
         this.listener = listener;
@@ -51,6 +51,7 @@ public final class RetainedReadings {
     /** {@code entry} must not be older than any other. */
     public void addEntry(RetainedReading entry) {
         entriesByPoint.putAndMoveToLast(entry.point(), entry);
+        listener.accept(entry.point());
     }
 
     /** Returns the value of the unknown {@code point} for a permit with {@code checkVersion}, or null. */

@@ -1,0 +1,110 @@
+package io.interlock.core.kernel;
+
+import static io.interlock.core.kernel.logic.View.CONDUCTING;
+import static io.interlock.core.kernel.logic.View.ISOLATION;
+import static io.interlock.core.kernel.logic.View.SWITCHES_ONLY;
+import static io.interlock.core.kernel.logic.View.SYNCHRONOUS;
+import static io.interlock.core.kernel.logic.View.WITHOUT_BREAKERS;
+import static io.interlock.core.kernel.network.Feature.BRANCH;
+import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.HOLD;
+import static io.interlock.core.kernel.network.Feature.INFEED;
+import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
+import static io.interlock.core.kernel.network.Feature.LOAD;
+import static io.interlock.core.kernel.network.Feature.NONE;
+import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
+import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
+import static io.interlock.core.kernel.network.Feature.VOLTAGE;
+
+import io.interlock.core.kernel.Obligation.Category;
+import io.interlock.core.kernel.logic.View;
+import io.interlock.core.model.SwitchKind;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One way in which a command can endanger a permit. With its device open, the device has two separate sides in {@code view}.
+ * One reaches none of {@code lacking}, and has the permit. The other reaches one of {@code supplied}, if there are any.
+ * In SWITCHES_ONLY, which is the view of a bypass, the disconnector joins them.
+ */
+record Exposure(View view, int lacking, int supplied, Extent extent) {
+    /** What else is known about the side that lacks the features. */
+    enum Extent {
+        /** It has a terminal of the permit. */
+        TERMINAL,
+        /** Each side has a terminal of the permit. */
+        BOTH_SIDES,
+        /** It has a terminal of the permit, and not even a possible path to {@code lacking}. */
+        ISLAND,
+        /** It has a terminal of the permit, or else an unknown disconnector, which any permit may load. */
+        DISCONNECTOR
+    }
+
+    private Exposure(View view, int lacking, int supplied) {
+        this(view, lacking, supplied, Extent.TERMINAL);
+    }
+
+    /** Returns all ways in which a close can make a positive literal of the formula true, or null if they are not known. */
+    static @Nullable List<Exposure> listForClose(Category category) {
+        Exposure voltage = new Exposure(CONDUCTING, VOLTAGE, VOLTAGE);
+        // Retained readings have fewer possible paths than the current ones.
+        Extent island = category.scope() == Obligation.Scope.CURRENT ? Extent.ISLAND : Extent.TERMINAL;
+        return switch (category.rule()) {
+            case EARTH_ENERGIZED, VOLTAGE_PRESENT ->
+                List.of(voltage, new Exposure(CONDUCTING, LIVE_SENSOR, LIVE_SENSOR));
+            case UNSYNCHRONIZED_PARALLEL -> List.of(new Exposure(SYNCHRONOUS, VOLTAGE, VOLTAGE));
+            case ENERGIZE_EARTHED ->
+                List.of(
+                        voltage,
+                        new Exposure(CONDUCTING, LIVE_SENSOR, EARTH),
+                        new Exposure(CONDUCTING, SOURCE, EARTH, island),
+                        new Exposure(WITHOUT_BREAKERS, NONE, EARTH));
+            case EARTH_NOT_ISOLATED ->
+                category.kind() == SwitchKind.EARTHING_SWITCH
+                        ? List.of(new Exposure(ISOLATION, VOLTAGE, INFEED))
+                        : List.of(
+                                new Exposure(ISOLATION, INFEED, INFEED),
+                                new Exposure(ISOLATION, LIVE_SENSOR, EARTH),
+                                new Exposure(ISOLATION, SOURCE, EARTH, island));
+            case DISCONNECTOR_UNDER_LOAD -> List.of(voltage, new Exposure(CONDUCTING, SOURCE | LOAD, INFEED));
+            // A source can explain a live sensor behind a closed disconnector.
+            case DISCONNECTOR_CHARGING ->
+                List.of(
+                        new Exposure(CONDUCTING, category.isClose() ? VOLTAGE : SOURCE, VOLTAGE),
+                        new Exposure(CONDUCTING, SOURCE | LOAD | BRANCH, BRANCH));
+            case DISCONNECTOR_IN_TRAVEL ->
+                List.of(
+                        new Exposure(CONDUCTING, VOLTAGE, INFEED | UNKNOWN_DISCONNECTOR, Extent.DISCONNECTOR),
+                        new Exposure(CONDUCTING, SOURCE, SOURCE, Extent.DISCONNECTOR),
+                        new Exposure(CONDUCTING, SOURCE | LOAD, UNKNOWN_DISCONNECTOR),
+                        new Exposure(CONDUCTING, INFEED, INFEED),
+                        new Exposure(WITHOUT_BREAKERS, NONE, UNKNOWN_DISCONNECTOR));
+            case TAGGED -> List.of(new Exposure(CONDUCTING, SOURCE, EARTH | HOLD));
+            default -> null;
+        };
+    }
+
+    /** As {@link #listForClose}, for the negative literals. It omits the ways that the table of conflicts does not count. */
+    static @Nullable List<Exposure> listForOpen(Category category) {
+        Exposure bypass = new Exposure(SWITCHES_ONLY, NONE, NONE, Extent.BOTH_SIDES);
+        Exposure supply = new Exposure(CONDUCTING, SOURCE, SOURCE);
+        Exposure load = new Exposure(CONDUCTING, SOURCE | LOAD, VOLTAGE);
+        return switch (category.rule()) {
+            case EARTH_ENERGIZED, VOLTAGE_PRESENT -> List.of();
+            case UNSYNCHRONIZED_PARALLEL -> List.of(new Exposure(SYNCHRONOUS, NONE, VOLTAGE, Extent.BOTH_SIDES));
+            case DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING ->
+                category.isClose() ? List.of(bypass) : List.of(bypass, supply, load);
+            case DISCONNECTOR_IN_TRAVEL ->
+                List.of(new Exposure(SWITCHES_ONLY, NONE, UNKNOWN_DISCONNECTOR, Extent.DISCONNECTOR), load);
+            case TAGGED ->
+                List.of(
+                                supply,
+                                new Exposure(
+                                        CONDUCTING, SOURCE, category.isClose() ? VOLTAGE : EARTH, Extent.BOTH_SIDES),
+                                new Exposure(ISOLATION, SOURCE | UNHELD_LOAD, SOURCE | LOAD))
+                        .subList(0, category.kind() == SwitchKind.BREAKER ? 2 : 3);
+            default -> null;
+        };
+    }
+}
