@@ -12,6 +12,7 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
@@ -66,7 +67,9 @@ final class ExposedRegions {
         Frame open = Frame.CONDUCTING.withView(exposure.view()).withPosition(movement.device(), false);
         Frame lacking = open.withMode(exposure.extent() == Extent.ISLAND ? Mode.POSSIBLE : Mode.CERTAIN);
         Formula condition = allOf(
- exposure.view() == View.SWITCHES_ONLY ? open.withMode(Mode.POSSIBLE).connects(near, far) : Formula.of(true),
+                exposure.view() == View.SWITCHES_ONLY
+                        ? open.withMode(Mode.POSSIBLE).connects(near, far)
+                        : Formula.of(true),
                 exposure.lacking() == Feature.NONE ? Formula.of(true) : not(lacking.reaches(near, exposure.lacking())),
                 exposure.supplied() == Feature.NONE || far == IdIndex.ABSENT
                         ? Formula.of(true)

@@ -54,10 +54,12 @@ public sealed interface Formula {
     /** A formula that is built on demand, because a cheaper operand before it usually decides their junction. */
     final class Deferred implements Formula {
         private final Supplier<Formula> factory;
-        final boolean isRedundant;
+        /** Whether it follows from the other operands of its conjunction. */
+        public final boolean isRedundant;
+
         private volatile @Nullable Formula formula;
 
-        private Deferred(Supplier<Formula> factory, boolean isRedundant) {
+        Deferred(Supplier<Formula> factory, boolean isRedundant) {
             this.factory = factory;
             this.isRedundant = isRedundant;
         }
@@ -96,7 +98,7 @@ public sealed interface Formula {
     static Formula not(Formula formula) {
         return switch (formula) {
             case Literal literal -> literal.negate();
-            case Deferred deferred -> defer(() -> not(deferred.getFormula()));
+            case Deferred deferred -> deferred.isRedundant ? of(false) : defer(() -> not(deferred.getFormula()));
             case Junction(boolean isAll, List<Formula> operands) -> mapOperands(!isAll, operands, Formula::not);
             case Quantifier quantifier ->
                 new Quantifier(!quantifier.isAll, quantifier.domain, element -> not(quantifier.createBody(element)));

@@ -28,7 +28,7 @@ public record Frame(View view, Mode mode, @Nullable FixedPosition positions) {
     }
 
     public Frame withPosition(int device, boolean isClosed) {
-        return getFixedValue(device) == Truth.of(isClosed)
+        return device == IdIndex.ABSENT || getFixedValue(device) == Truth.of(isClosed)
                 ? this
                 : new Frame(view, mode, new FixedPosition(device, isClosed, positions));
     }
@@ -65,7 +65,7 @@ public record Frame(View view, Mode mode, @Nullable FixedPosition positions) {
 
     /** Returns true only if, in each of {@code worlds}, this frame has all edges and features of {@code other}. */
     boolean includesFrame(Frame other, WorldSet worlds) {
-        return mode == other.mode
+        return (mode == other.mode || (mode == Mode.UNKNOWN_ACTIVE && other.mode == Mode.UNKNOWN_INACTIVE))
                 && view.includesView(other.view)
                 && isAtLeastAt(positions, other, worlds)
                 && isAtLeastAt(other.positions, other, worlds);

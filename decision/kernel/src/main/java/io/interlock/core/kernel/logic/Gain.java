@@ -98,7 +98,8 @@ public record Gain(Movement movement, boolean readsOpen) {
                 yield isPositive ? path : not(path);
             }
             case Literal literal -> literal;
-            case Deferred deferred -> Formula.defer(() -> fixFormula(deferred.getFormula(), isMoved));
+            case Deferred deferred ->
+                new Deferred(() -> fixFormula(deferred.getFormula(), isMoved), deferred.isRedundant);
             case Junction(boolean isAll, List<Formula> operands) ->
                 Formula.mapOperands(isAll, operands, operand -> fixFormula(operand, isMoved));
             case Quantifier quantifier ->
