@@ -98,7 +98,7 @@ record CommandNotes(TopologyState state, Movement movement, ReasonTexts texts, P
     private void addHoldWarning(List<String> notes) {
         Facts facts = new Facts(state);
         Solution solution = search.solveBriefly(
-                ReasonCode.TAGGED.getRule().defineOpeningEndangerment(movement, RuleScope.of(state.getModel())), facts);
+                ReasonCode.TAGGED.getRule().defineEndangerment(movement, RuleScope.of(state.getModel())), facts);
         if (solution instanceof Solution.Proof) {
             return;
         }

@@ -8,10 +8,8 @@ import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.kernel.Category.Condition;
 import io.interlock.core.kernel.Claim.Kind;
-import io.interlock.core.kernel.Obligation.Category;
-import io.interlock.core.kernel.Obligation.Condition;
-import io.interlock.core.kernel.PermitIndex.Group;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Gain;
@@ -94,7 +92,7 @@ final class ConflictCheck {
                     candidates.add(obligation);
                 }
             }
-            index.getGroups().forEach(group -> addUnprovenCandidates(group, candidates));
+            index.getUnproven().forEach((category, unproven) -> addUnprovenCandidates(category, unproven, candidates));
         }
         checker.traversal().getMeter().addSteps((long) PermitIndex.STEPS_PER_OBLIGATION * candidates.size());
         List<Obligation> list = new ArrayList<>(candidates);
@@ -108,17 +106,18 @@ final class ConflictCheck {
                 .thenComparingInt(obligation -> obligation.movement.device() ^ movement.device())
                 .thenComparing(obligation -> obligation.permit.permitId())
                 .thenComparing(obligation -> obligation.category.rule())
-                .thenComparing(obligation -> obligation.category.scope()));
+                .thenComparing(obligation -> !obligation.category.isAdjacent())
+                .thenComparing(obligation -> obligation.category.isRetained()));
         return list;
     }
 
-    private void addUnprovenCandidates(Group group, Set<Obligation> candidates) {
-        Int2ObjectMap<Set<Obligation>> unproven = group.unprovenByNode();
-        if (unproven.isEmpty() || !countsConflict(group.category())) {
+    private void addUnprovenCandidates(
+            Category category, Int2ObjectMap<Set<Obligation>> unproven, Set<Obligation> candidates) {
+        if (unproven.isEmpty() || !countsConflict(category)) {
             return;
         }
         List<Exposure> exposures =
-                movement.isClose() ? Exposure.listForClose(group.category()) : Exposure.listForOpen(group.category());
+                movement.isClose() ? Exposure.listForClose(category) : Exposure.listForOpen(category);
         for (int index = 0; exposures == null || index < exposures.size(); index++) {
             IntSet nodes = exposures == null ? null : regions.findNodes(exposures.get(index));
             if (nodes == null) {

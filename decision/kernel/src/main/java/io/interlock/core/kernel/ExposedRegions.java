@@ -3,7 +3,7 @@ package io.interlock.core.kernel;
 import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.network.Feature.EARTH;
-import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
+import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
 
 import io.interlock.core.kernel.Exposure.Extent;
 import io.interlock.core.kernel.logic.Barrier;
@@ -57,6 +57,20 @@ final class ExposedRegions {
                                     || addSide(exposure, movement.node1(), IdIndex.ABSENT, nodes)
                             : addSide(exposure, movement.node1(), movement.node2(), nodes)
                                     && addSide(exposure, movement.node2(), movement.node1(), nodes);
+                    Frame bay = Frame.CONDUCTING.withView(View.WITHOUT_BREAKERS).withPosition(movement.device(), true);
+                    isBounded = isBounded
+                            && (exposure.extent() != Extent.BAY
+                                    || checker.traversal()
+                                            .visitRegion(
+                                                    worlds,
+                                                    bay,
+                                                    new IntArrayList(nodes),
+                                                    Barrier.NONE,
+                                                    LONG_STEP_LIMIT,
+                                                    node -> {
+                                                        nodes.add(node);
+                                                        return true;
+                                                    }));
                     return Optional.ofNullable(isBounded ? nodes : null);
                 })
                 .orElse(null);
@@ -78,7 +92,7 @@ final class ExposedRegions {
                         ? Formula.of(true)
                         : not(open.withMode(Mode.CERTAIN).connects(near, far)));
         Barrier barrier = new Barrier(exposure.lacking(), IntSet.of(far));
-        int excluded = exposure.extent() == Extent.DISCONNECTOR ? UNKNOWN_DISCONNECTOR : Feature.NONE;
+        int excluded = exposure.extent() == Extent.TRAVELING ? TRAVELING_DISCONNECTOR : Feature.NONE;
         IntPredicate addRegion = limit -> addRegion(open, near, barrier, excluded, limit, nodes)
                 || (exposure.extent() == Extent.BOTH_SIDES
                         && addRegion(open, far, new Barrier(Feature.NONE, IntSet.of(near)), excluded, limit, nodes));

@@ -13,11 +13,11 @@ import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.LOAD;
 import static io.interlock.core.kernel.network.Feature.NONE;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
 import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
 import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
-import io.interlock.core.kernel.Obligation.Category;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.model.SwitchKind;
 import java.util.List;
@@ -37,8 +37,10 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
         BOTH_SIDES,
         /** It has a terminal of the permit, and not even a possible path to {@code lacking}. */
         ISLAND,
-        /** It has a terminal of the permit, or else an unknown disconnector, which any permit may load. */
-        DISCONNECTOR
+        /** It has a terminal of the permit, or else a traveling disconnector, which any permit may load. */
+        TRAVELING,
+        /** It has a node that a terminal of the permit reaches without passing a breaker. */
+        BAY
     }
 
     private Exposure(View view, int lacking, int supplied) {
@@ -49,7 +51,9 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
     static @Nullable List<Exposure> listForClose(Category category) {
         Exposure voltage = new Exposure(CONDUCTING, VOLTAGE, VOLTAGE);
         // Retained readings have fewer possible paths than the current ones.
-        Extent island = category.scope() == Obligation.Scope.CURRENT ? Extent.ISLAND : Extent.TERMINAL;
+        Extent island = category.isRetained() ? Extent.TERMINAL : Extent.ISLAND;
+        Extent loaded = category.isAdjacent() ? Extent.BAY : Extent.TRAVELING;
+        int element = category.isAdjacent() ? UNKNOWN_DISCONNECTOR : TRAVELING_DISCONNECTOR;
         return switch (category.rule()) {
             case EARTH_ENERGIZED, VOLTAGE_PRESENT ->
                 List.of(voltage, new Exposure(CONDUCTING, LIVE_SENSOR, LIVE_SENSOR));
@@ -75,11 +79,11 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
                         new Exposure(CONDUCTING, SOURCE | LOAD | BRANCH, BRANCH));
             case DISCONNECTOR_IN_TRAVEL ->
                 List.of(
-                        new Exposure(CONDUCTING, VOLTAGE, INFEED | UNKNOWN_DISCONNECTOR, Extent.DISCONNECTOR),
-                        new Exposure(CONDUCTING, SOURCE, SOURCE, Extent.DISCONNECTOR),
-                        new Exposure(CONDUCTING, SOURCE | LOAD, UNKNOWN_DISCONNECTOR),
+                        new Exposure(CONDUCTING, VOLTAGE, INFEED | element, loaded),
+                        new Exposure(CONDUCTING, SOURCE, SOURCE, loaded),
+                        new Exposure(CONDUCTING, SOURCE | LOAD, element),
                         new Exposure(CONDUCTING, INFEED, INFEED),
-                        new Exposure(WITHOUT_BREAKERS, NONE, UNKNOWN_DISCONNECTOR));
+                        new Exposure(WITHOUT_BREAKERS, NONE, element));
             case TAGGED -> List.of(new Exposure(CONDUCTING, SOURCE, EARTH | HOLD));
             default -> null;
         };
@@ -96,7 +100,9 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
             case DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING ->
                 category.isClose() ? List.of(bypass) : List.of(bypass, supply, load);
             case DISCONNECTOR_IN_TRAVEL ->
-                List.of(new Exposure(SWITCHES_ONLY, NONE, UNKNOWN_DISCONNECTOR, Extent.DISCONNECTOR), load);
+                category.isAdjacent()
+                        ? List.of(new Exposure(SWITCHES_ONLY, NONE, NONE, Extent.BAY))
+                        : List.of(new Exposure(SWITCHES_ONLY, NONE, NONE, Extent.TRAVELING), load);
             case TAGGED ->
                 List.of(
                                 supply,

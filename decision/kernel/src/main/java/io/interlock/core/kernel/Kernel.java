@@ -107,7 +107,7 @@ public final class Kernel {
         }
         // The obligations of an opening have other formulas than its own rules.
         if (!movement.isOpening()) {
-            supports.forEach((rule, support) -> cache.putSupport(command, rule, Obligation.Scope.RETAINED, support));
+            supports.forEach((rule, support) -> cache.putRuleSupport(command, rule, support));
         }
         return new Judgment(null, violations, conflicts, new Authorization(command, conflicts, supports));
     }

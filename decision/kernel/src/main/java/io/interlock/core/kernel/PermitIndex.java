@@ -1,14 +1,11 @@
 package io.interlock.core.kernel;
 
-import io.interlock.core.kernel.Obligation.Category;
-import io.interlock.core.kernel.Obligation.Scope;
 import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -18,7 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,9 +37,6 @@ final class PermitIndex {
     /** The work of checking one support, or of deriving one gain. */
     static final int STEPS_PER_OBLIGATION = 4;
 
-    /** Keys are numbered by station, so a support has few blocks of this many keys. */
-    private static final int BLOCK_SIZE = 8;
-
     private static final int MAX_RENEWALS_PER_CHECK = 3;
 
     final RuleModes modes;
@@ -50,15 +44,13 @@ final class PermitIndex {
     private final NetworkState state;
     private final Int2ObjectMap<List<Obligation>> obligationsByDevice = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Set<Obligation>> watchedByBlock = new Int2ObjectOpenHashMap<>();
-    private final Map<Category, Group> groupsByCategory = new LinkedHashMap<>();
+    private final Map<Category, Int2ObjectMap<Set<Obligation>>> unprovenByCategoryAndNode = new LinkedHashMap<>();
+    private final Map<List<?>, List<Category>> categoriesByPermitKind = new HashMap<>();
 
     /** The obligations without a support, for which none has been searched yet. */
     private final SequencedSet<Obligation> renewalQueue = new LinkedHashSet<>();
 
     private long changeCount = Integer.MIN_VALUE;
-
-    /** The unproven obligations of one category. */
-    record Group(Category category, boolean isVacuous, Int2ObjectMap<Set<Obligation>> unprovenByNode) {}
 
     PermitIndex(NetworkState state, RuleModes modes, SupportCache cache) {
         this.state = state;
@@ -71,7 +63,7 @@ final class PermitIndex {
         IntSet devices = new IntLinkedOpenHashSet();
         IntSet blocks = new IntLinkedOpenHashSet();
         if (!state.replayChanges(changeCount, key -> {
-            blocks.add(key / BLOCK_SIZE);
+            blocks.add(key / Support.BLOCK_SIZE);
             if (obligationsByDevice.containsKey(key)
                     || !state.getOutstanding(key).isEmpty()) {
                 devices.add(key);
@@ -84,7 +76,7 @@ final class PermitIndex {
         Facts current = new Facts(state);
         Set<Obligation> changed = new LinkedHashSet<>();
         devices.forEach(device -> replaceObligations(device, current, changed));
-        blocks.forEach(block -> changed.addAll(getWatchers(block * BLOCK_SIZE)));
+        blocks.forEach(block -> changed.addAll(getWatchers(block * Support.BLOCK_SIZE)));
         changed.forEach(obligation -> updateSupport(obligation, current));
         checker.traversal().getMeter().addSteps((long) STEPS_PER_OBLIGATION * changed.size());
         for (int count = 0; count < MAX_RENEWALS_PER_CHECK && !renewalQueue.isEmpty(); count++) {
@@ -95,11 +87,12 @@ final class PermitIndex {
 
     /** Returns the watched obligations whose support may have {@code key}. */
     Set<Obligation> getWatchers(int key) {
-        return watchedByBlock.getOrDefault(key / BLOCK_SIZE, Set.of());
+        return watchedByBlock.getOrDefault(key / Support.BLOCK_SIZE, Set.of());
     }
 
-    Collection<Group> getGroups() {
-        return groupsByCategory.values();
+    /** Returns the unproven obligations of each category, by their terminals. */
+    Map<Category, Int2ObjectMap<Set<Obligation>>> getUnproven() {
+        return unprovenByCategoryAndNode;
     }
 
     /** Returns all obligations, watched or not. */
@@ -114,7 +107,7 @@ final class PermitIndex {
                 new Claim(kind, category.rule(), obligation.permit, facts, obligation.createFormula(state.getModel())));
         obligation.failureCount = support == null ? obligation.failureCount + 1 : 0;
         if (support != null) {
-            cache.putSupport(obligation.permit.command(), category.rule(), category.scope(), support);
+            cache.putSupport(obligation, support);
             Support valid = cache.findSupport(obligation, obligation.selectReadings(new Facts(state)));
             setSupport(obligation, valid == null ? obligation.support : valid);
         }
@@ -131,20 +124,17 @@ final class PermitIndex {
         for (OutstandingCommand permit : state.getOutstanding(device)) {
             Movement movement = Movement.of(state.getModel(), permit.command());
             List<Obligation> obligations = obligationsByDevice.computeIfAbsent(device, unused -> new ArrayList<>());
-            for (ReasonCode rule : ReasonCode.CHECKED_CODES) {
-                RuleMode mode = modes.getMode(rule, state.getModel(), movement);
-                if (mode == RuleMode.LOCKED || (mode == RuleMode.OVERRIDABLE && !rule.isOpeningRule())) {
-                    for (Scope scope : Scope.values()) {
-                        Obligation obligation = new Obligation(permit, movement, rule, scope);
-                        if ((scope != Scope.ADJACENT
-                                        || (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL && movement.isConnecting()))
-                                && obligation.category.countsForAnyCommand()
-                                && !getGroup(obligation).isVacuous()
-                                && !obligation.isExempt(current)) {
-                            obligations.add(obligation);
-                            added.add(obligation);
-                        }
-                    }
+            for (Category category : categoriesByPermitKind.computeIfAbsent(
+                    List.of(movement.kind(), movement.isClose(), movement.isSupervised(), permit.phase()),
+                    unused -> Category.listCategories(movement, permit.phase(), state.getModel()))) {
+                RuleMode mode = modes.getMode(category.rule(), state.getModel(), movement);
+                Obligation obligation = new Obligation(permit, movement, category);
+                if ((mode == RuleMode.LOCKED
+                                || (mode == RuleMode.OVERRIDABLE
+                                        && !category.rule().isOpeningRule()))
+                        && !obligation.isExempt(current)) {
+                    obligations.add(obligation);
+                    added.add(obligation);
                 }
             }
         }
@@ -170,10 +160,11 @@ final class PermitIndex {
     /** Adds {@code obligation} to the lists for its support, or to those for its terminals; or removes it from them. */
     private void fileObligation(Obligation obligation, boolean isAdded) {
         Support support = obligation.support;
-        Int2ObjectMap<Set<Obligation>> map =
-                support == null ? getGroup(obligation).unprovenByNode() : watchedByBlock;
-        for (int key : support == null ? obligation.movement.getTerminals() : support.getKeys()) {
-            int index = support == null ? key : key / BLOCK_SIZE;
+        Int2ObjectMap<Set<Obligation>> map = support != null
+                ? watchedByBlock
+                : unprovenByCategoryAndNode.computeIfAbsent(
+                        obligation.category, unused -> new Int2ObjectLinkedOpenHashMap<>());
+        for (int index : support == null ? obligation.movement.getTerminals() : support.getBlocks()) {
             if (isAdded) {
                 map.computeIfAbsent(index, unused -> new LinkedHashSet<>()).add(obligation);
             } else if (map.containsKey(index)
@@ -182,14 +173,5 @@ final class PermitIndex {
                 map.remove(index);
             }
         }
-    }
-
-    private Group getGroup(Obligation obligation) {
-        return groupsByCategory.computeIfAbsent(
-                obligation.category,
-                category -> new Group(
-                        category,
-                        obligation.createFormula(state.getModel()).isConstant(false),
-                        new Int2ObjectLinkedOpenHashMap<>()));
     }
 }

@@ -1,13 +1,11 @@
 package io.interlock.core.kernel;
 
-import io.interlock.core.kernel.Obligation.Scope;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.GridModel;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +19,8 @@ final class SupportCache {
 
     private static final int MAX_ENTRY_COUNT = 65_521;
 
+    private static final int WHOLE_RULE = 4;
+
     private final AtomicReferenceArray<@Nullable Entry> entries;
 
     private record Entry(long id, Support support) {}
@@ -29,19 +29,26 @@ final class SupportCache {
         entries = new AtomicReferenceArray<>(Math.min(MAX_ENTRY_COUNT, 64 * model.getSwitchCount() + 1));
     }
 
-    /** {@code support} must prove the formula of an {@link Obligation} of {@code command}, on any readings. */
-    void putSupport(Command command, ReasonCode rule, Scope scope, Support support) {
-        long id = computeId(command, rule, scope);
-        if (support.getKeys().size() <= MAX_SUPPORT_SIZE) {
-            entries.set(computeIndex(id), new Entry(id, support));
-        }
+    /** {@code support} proves the whole {@code rule} for {@code command}, which must not be an opening. */
+    void putRuleSupport(Command command, ReasonCode rule, Support support) {
+        putEntry(computeId(command, rule, WHOLE_RULE), support);
     }
 
-    /** Returns a support that proves {@code obligation} on {@code facts}. The formula of every scope implies that of RETAINED. */
+    /** {@code support} proves {@code obligation} on some readings. */
+    void putSupport(Obligation obligation, Support support) {
+        putEntry(
+                computeId(
+                        obligation.permit.command(),
+                        obligation.category.rule(),
+                        getVariant(obligation, obligation.category.isRetained())),
+                support);
+    }
+
+    /** Returns a support that proves {@code obligation} on {@code facts}, or null. */
     @Nullable
     Support findSupport(Obligation obligation, Facts facts) {
-        for (Scope scope : List.of(obligation.category.scope(), Scope.RETAINED)) {
-            long id = computeId(obligation.permit.command(), obligation.category.rule(), scope);
+        for (int variant : new int[] {WHOLE_RULE, getVariant(obligation, false), getVariant(obligation, true)}) {
+            long id = computeId(obligation.permit.command(), obligation.category.rule(), variant);
             Entry entry = entries.get(computeIndex(id));
             if (entry != null && entry.id() == id && entry.support().agreesWith(facts)) {
                 return entry.support();
@@ -50,10 +57,20 @@ final class SupportCache {
         return null;
     }
 
-    private static long computeId(Command command, ReasonCode rule, Scope scope) {
-        return ((long) command.device() << 12)
-                | (rule.ordinal() << 4)
-                | (scope.ordinal() << 2)
+    private void putEntry(long id, Support support) {
+        if (support.getKeys().size() <= MAX_SUPPORT_SIZE) {
+            entries.set(computeIndex(id), new Entry(id, support));
+        }
+    }
+
+    private static int getVariant(Obligation obligation, boolean isRetained) {
+        return (obligation.category.isAdjacent() ? 2 : 0) + (isRetained ? 1 : 0);
+    }
+
+    private static long computeId(Command command, ReasonCode rule, int variant) {
+        return ((long) command.device() << 16)
+                | (rule.ordinal() << 8)
+                | (variant << 2)
                 | (command.isClose() ? 2 : 0)
                 | (command.synchronize() ? 1 : 0);
     }

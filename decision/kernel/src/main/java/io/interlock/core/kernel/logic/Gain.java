@@ -14,6 +14,7 @@ import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Derives, from any formula, the formula "it is true with a device moved, and false with that device unmoved". This
@@ -28,7 +29,7 @@ public record Gain(Movement movement, boolean readsOpen) {
             case Deferred deferred -> deferred.isRedundant ? Formula.of(false) : deriveFormula(deferred.getFormula());
             case Junction(boolean isAll, List<Formula> operands) ->
                 constrainJunction(Formula.mapOperands(false, operands, this::deriveFormula), formula, isAll);
-            case Quantifier quantifier -> constrainJunction(deriveElements(quantifier), formula, quantifier.isAll());
+            case Quantifier quantifier -> mapBody(quantifier, this::deriveBody);
         };
     }
 
@@ -39,11 +40,18 @@ public record Gain(Movement movement, boolean readsOpen) {
                 Formula.defer(() -> isAll ? fixFormula(junction, true) : not(fixFormula(junction, false))));
     }
 
-    private Formula deriveElements(Quantifier quantifier) {
-        return new Quantifier(
-                false,
-                fixDomain(quantifier.getDomain(), !quantifier.isAll()),
-                element -> Formula.defer(() -> deriveBody(quantifier.createBody(element))));
+    /** Every quantifier of a rule is existential. Its domain is the one with the device moved. */
+    private Formula mapBody(Quantifier quantifier, UnaryOperator<Formula> function) {
+        if (quantifier.isAll()) {
+            throw new IllegalArgumentException("the quantifier over " + quantifier.getDomain() + " is universal");
+        }
+        Domain domain = quantifier.getDomain();
+        Frame frame = domain.frame().withPosition(movement.device(), movement.isClose());
+        return frame.exists(
+                domain.start(),
+                domain.feature(),
+                domain.barrierFeatures(),
+                element -> Formula.defer(() -> function.apply(quantifier.createBody(element))));
     }
 
     /** Most bodies are false with the device moved, which is cheaper to show than the lack of a gain. */
@@ -102,22 +110,10 @@ public record Gain(Movement movement, boolean readsOpen) {
                 new Deferred(() -> fixFormula(deferred.getFormula(), isMoved), deferred.isRedundant);
             case Junction(boolean isAll, List<Formula> operands) ->
                 Formula.mapOperands(isAll, operands, operand -> fixFormula(operand, isMoved));
+            // That no other element is violated without the movement is not asked, which can only add conflicts.
             case Quantifier quantifier ->
-                new Quantifier(
-                        quantifier.isAll(),
-                        fixDomain(quantifier.getDomain(), isMoved),
-                        element -> Formula.defer(() -> fixFormula(quantifier.createBody(element), isMoved)));
+                isMoved ? mapBody(quantifier, body -> fixFormula(body, true)) : Formula.of(false);
         };
-    }
-
-    private Domain fixDomain(Domain domain, boolean isMoved) {
-        return followsDevice(domain.frame(), isMoved)
-                ? new Domain(
-                        domain.frame().withPosition(movement.device(), isMoved == movement.isClose()),
-                        domain.start(),
-                        domain.feature(),
-                        domain.barrierFeatures())
-                : domain;
     }
 
     /** The possible graph keeps a device that is about to open, and the certain one lacks one that is about to close. */

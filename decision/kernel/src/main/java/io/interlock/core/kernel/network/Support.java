@@ -4,7 +4,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntLists;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -16,6 +17,10 @@ public final class Support {
     public static final int STATUS_COUNT = Integer.SIZE;
     public static final int ANY_STATUS = -1;
 
+    /** Keys are numbered by station, so a support has few blocks of this many keys. */
+    public static final int BLOCK_SIZE = 16;
+
+    private final IntList blocks;
     private final int[] keys;
     private final int[] requirements;
 
@@ -45,13 +50,24 @@ public final class Support {
     }
 
     public Support(Recorder recorder) {
-        int[] indices = IntStream.range(0, recorder.keys.size())
-                .filter(index -> recorder.requirements.getInt(index) != ANY_STATUS)
-                .toArray();
-        keys = new int[indices.length];
-        requirements = new int[indices.length];
-        Arrays.setAll(keys, index -> recorder.keys.getInt(indices[index]));
-        Arrays.setAll(requirements, index -> recorder.requirements.getInt(indices[index]));
+        IntList neededKeys = new IntArrayList(recorder.keys.size());
+        IntList neededRequirements = new IntArrayList(recorder.keys.size());
+        IntSet blockSet = new IntOpenHashSet();
+        for (int index = 0; index < recorder.keys.size(); index++) {
+            if (recorder.requirements.getInt(index) != ANY_STATUS) {
+                neededKeys.add(recorder.keys.getInt(index));
+                neededRequirements.add(recorder.requirements.getInt(index));
+                blockSet.add(recorder.keys.getInt(index) / BLOCK_SIZE);
+            }
+        }
+        keys = neededKeys.toIntArray();
+        requirements = neededRequirements.toIntArray();
+        blocks = new IntImmutableList(blockSet);
+    }
+
+    /** Returns the distinct blocks of the keys. */
+    public IntList getBlocks() {
+        return blocks;
     }
 
     /** Returns, for each status, the set of statuses for which {@code function} has the same result. */

@@ -29,25 +29,24 @@ import java.util.function.Function;
 public record DisconnectorInTravelRule() implements Rule {
     @Override
     public Formula defineViolation(Movement movement, RuleScope scope) {
-        if (!movement.isConnecting()) {
-            return Formula.of(false);
-        }
-        Frame before = movement.getFrameBefore();
-        return anyOf(
-                loadsAdjacentDisconnector(movement, scope),
-                matchAnyCurrent(
-                        movement,
-                        (fed, feeding, lacking) -> Formula.withShortcut(
-                                feedsSide(before, fed, feeding, lacking),
-                                before.exists(
-                                        fed,
-                                        TRAVELING_DISCONNECTOR,
-                                        lacking,
-                                        device -> lacksBypassAnd(
-                                                movement,
-                                                scope,
-                                                device,
-                                                duty -> startsCurrent(duty, fed, feeding, lacking))))));
+        return movement.isConnecting()
+                ? anyOf(loadsAdjacentDisconnector(movement, scope), loadsTravelingDisconnector(movement, scope))
+                : Formula.of(false);
+    }
+
+    /** Returns the violation for the disconnectors that have a fresh in-travel reading. */
+    public static Formula loadsTravelingDisconnector(Movement close, RuleScope scope) {
+        Frame before = close.getFrameBefore();
+        return matchAnyCurrent(
+                close,
+                (fed, feeding, lacking) -> Formula.withShortcut(
+                        feedsSide(before, fed, feeding, lacking),
+                        before.exists(
+                                fed,
+                                TRAVELING_DISCONNECTOR,
+                                lacking,
+                                device -> lacksBypassAnd(
+                                        close, scope, device, duty -> startsCurrent(duty, fed, feeding, lacking)))));
     }
 
     /** Returns the violation for the unknown disconnectors that a terminal reaches without passing a breaker. */

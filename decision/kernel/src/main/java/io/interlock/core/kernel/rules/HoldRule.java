@@ -55,8 +55,10 @@ record HoldRule() implements Rule {
     }
 
     @Override
-    public Formula defineOpeningEndangerment(Movement opening, RuleScope scope) {
-        return separatesEarth(opening, scope, Mode.WORLD, Mode.WORLD);
+    public Formula defineEndangerment(Movement movement, RuleScope scope) {
+        return movement.isOpening()
+                ? separatesEarth(movement, scope, Mode.WORLD, Mode.WORLD)
+                : defineViolation(movement, scope);
     }
 
     /** The paths to the hold and the earth exist in mode {@code lower}, and none between them in {@code upper}. */

@@ -8,9 +8,9 @@ public interface Rule {
     /** Returns the condition under which {@code movement} violates this rule. */
     Formula defineViolation(Movement movement, RuleScope scope);
 
-    /** Returns the condition that no later command may bring about for a permit of {@code opening}. */
-    default Formula defineOpeningEndangerment(Movement opening, RuleScope scope) {
-        return defineViolation(opening, scope);
+    /** Returns the condition that no later command may bring about for a permit of {@code movement}. */
+    default Formula defineEndangerment(Movement movement, RuleScope scope) {
+        return defineViolation(movement, scope);
     }
 
     /** Returns the violation that an override needs to hold for every value of the unknown readings. */

@@ -1,0 +1,67 @@
+package io.interlock.core.kernel;
+
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.SwitchKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The obligations that have the same formula except for its nodes, and the same row in the table of conflicts.
+ *
+ * @param isAdjacent selects the part of DISCONNECTOR_IN_TRAVEL for disconnectors beside the permit, not for traveling ones
+ * @param isRetained whether the formula is read on the permit's retained readings, or on the current ones
+ */
+record Category(
+        ReasonCode rule, boolean isAdjacent, boolean isRetained, Phase phase, SwitchKind kind, boolean isClose) {
+    /** What must be true of a command for a gained violation to count as a conflict. */
+    enum Condition {
+        NEVER,
+        ALWAYS,
+        VIOLATES_STATE_RULE,
+        REMOVES_BYPASS_OR_SUPPLY
+    }
+
+    /** Lists the categories that can count for a permit of {@code movement} in {@code phase}, whatever the modes are. */
+    static List<Category> listCategories(Movement movement, Phase phase, GridModel model) {
+        List<Category> categories = new ArrayList<>();
+        for (ReasonCode rule : ReasonCode.CHECKED_CODES) {
+            for (int flags = 0; flags < (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL ? 4 : 2); flags++) {
+                categories.add(
+                        new Category(rule, flags >= 2, flags % 2 == 0, phase, movement.kind(), movement.isClose()));
+            }
+        }
+        categories.removeIf(category -> category.rule
+                        .getRule()
+                        .defineViolation(movement, RuleScope.of(model))
+                        .isConstant(false)
+                || (!category.isRetained && phase == Phase.ISSUED)
+                || Stream.of(
+                                category.getCondition(true, false),
+                                category.getCondition(false, false),
+                                category.getCondition(false, true))
+                        .allMatch(Condition.NEVER::equals));
+        return categories;
+    }
+
+    /** The two tables of conflicts in docs/permits.md. {@code isOpening} means that the command opens a load-breaking device. */
+    Condition getCondition(boolean commandCloses, boolean isOpening) {
+        if (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL && commandCloses) {
+            return isAdjacent && isRetained ? Condition.ALWAYS : Condition.VIOLATES_STATE_RULE;
+        } else if (isRetained != (phase == Phase.ISSUED || isOpening) || (isOpening && phase == Phase.OVERDUE)) {
+            return Condition.NEVER;
+        }
+        Condition ofClose = kind == SwitchKind.EARTHING_SWITCH ? Condition.ALWAYS : Condition.VIOLATES_STATE_RULE;
+        return switch (rule) {
+            case ENERGIZE_EARTHED, EARTH_NOT_ISOLATED -> commandCloses ? ofClose : Condition.NEVER;
+            case DISCONNECTOR_IN_TRAVEL, DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING ->
+                commandCloses ? Condition.ALWAYS : Condition.REMOVES_BYPASS_OR_SUPPLY;
+            case TAGGED -> commandCloses && isClose ? Condition.NEVER : Condition.ALWAYS;
+            default -> Condition.ALWAYS;
+        };
+    }
+}
