@@ -1,5 +1,7 @@
 package io.interlock.core.rules;
 
+import static io.interlock.core.kernel.logic.Formula.allOf;
+import static io.interlock.core.kernel.logic.Formula.not;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.Authorization;
@@ -16,6 +18,7 @@ import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.ProofSearch;
@@ -252,13 +255,16 @@ public final class CommandEvaluator {
     }
 
     /** A permit may gain a different rule for each value of the unknown readings. */
-    private static Formula joinGains(Judgment judgment, Claim first) {
+    private Formula joinGains(Judgment judgment, Claim first) {
+        Movement permitted = Movement.of(model, requireNonNull(first.permit()).command());
         return judgment.conflicts().stream()
                 .filter(claim -> Objects.equals(claim.permit(), first.permit())
-                        && claim.rule() != first.rule()
                         && claim.rule().getRule().isDefinedOnOneWorld())
-                .map(Claim::formula)
-                .reduce(first.formula(), Formula::anyOf);
+                // The kernel's formula does not exclude that the permit already violates the rule for another element.
+                .map(claim -> allOf(
+                        claim.formula(),
+                        not(claim.rule().getRule().defineEndangerment(permitted, RuleScope.of(model)))))
+                .reduce(Formula.of(false), Formula::anyOf);
     }
 
     private static List<Verdict.Preemption> listPreemptions(List<Claim> conflicts, ProofSearch search) {

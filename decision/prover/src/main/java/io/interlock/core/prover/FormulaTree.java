@@ -185,6 +185,11 @@ final class FormulaTree {
             return selectedOperand == null ? getOperands() : List.of(selectedOperand);
         }
 
+        /** A shortcut only helps the bounds. A world needs no path for it. */
+        private boolean isRedundant() {
+            return formula instanceof Formula.Deferred deferred && deferred.isRedundant;
+        }
+
         private void collectRequired() {
             if (formula instanceof Literal literal) {
                 Bounds.Attempt required = getAttempt(literal);
@@ -193,7 +198,7 @@ final class FormulaTree {
                     required.requiringNode = this;
                     requiredNodes.add(this);
                 }
-            } else if (isExpansionEnabled && (isAll || selectedOperand != null)) {
+            } else if (isExpansionEnabled && !isRedundant() && (isAll || selectedOperand != null)) {
                 getCaseOperands().forEach(Node::collectRequired);
             }
         }
@@ -204,7 +209,7 @@ final class FormulaTree {
         }
 
         private @Nullable Node findSmallestDisjunction() {
-            if (value != Truth.UNCERTAIN || operands == null) {
+            if (value != Truth.UNCERTAIN || operands == null || isRedundant()) {
                 return null;
             } else if (!isAll && selectedOperand == null) {
                 return this;
@@ -258,7 +263,9 @@ final class FormulaTree {
             if (formula instanceof Literal literal) {
                 witness.literals().add(literal);
             } else if (isAll) {
-                getOperands().forEach(operand -> operand.extendWitness(witness));
+                getOperands().stream()
+                        .filter(operand -> !operand.isRedundant())
+                        .forEach(operand -> operand.extendWitness(witness));
             } else {
                 Node operand = findOperand(Truth.TRUE);
                 if (attempt != null) {
@@ -275,7 +282,9 @@ final class FormulaTree {
             }
             valueNumber = evaluationNumber;
             budget.addSteps(1);
-            if (formula instanceof Literal literal) {
+            if (scope.isExact() && isRedundant()) {
+                value = Truth.TRUE;
+            } else if (formula instanceof Literal literal) {
                 value = evaluateLiteral(literal, scope, visitLimit);
             } else {
                 value = isExpansionEnabled || scope.isExact() ? evaluateOperands(scope, visitLimit) : Truth.TRUE;
