@@ -12,6 +12,8 @@ public record ReplicaMetrics(
         Timer decisionDuration,
         Timer commitDuration,
         Counter shedRequests,
+        Counter hardRequests,
+        Counter repeatedSearches,
         Counter replayedRequests,
         Counter sequencerErrors,
         Counter verifiedDecisions,
@@ -23,9 +25,11 @@ public record ReplicaMetrics(
         Counter telemetryProblems) {
     public static ReplicaMetrics registerMeters(MeterRegistry registry) {
         return new ReplicaMetrics(
-                registerTimer(registry, "sequencer.decision", "Time to decide one request on the leader"),
+                registerTimer(registry, "sequencer.decision", "Time of one attempt to decide on the state thread"),
                 registerTimer(registry, "log.commit", "Time from appending a batch to its commit on the leader"),
                 registerCounter(registry, "shed.requests", "Requests refused because of overload"),
+                registerCounter(registry, "hard.requests", "Requests that needed a search on a worker"),
+                registerCounter(registry, "repeated.searches", "Searches on a worker whose results were outdated"),
                 registerCounter(registry, "replayed.requests", "Retries answered with the first reply"),
                 registerCounter(registry, "sequencer.errors", "Inputs dropped after an unexpected exception"),
                 registerCounter(registry, "verified.decisions", "Decisions that this follower checked again"),

@@ -39,6 +39,10 @@ final class Budget {
         }
     }
 
+    long getStepLimit() {
+        return stepLimit;
+    }
+
     long getUsedSteps() {
         return workspace.getStepCount() - firstStep;
     }

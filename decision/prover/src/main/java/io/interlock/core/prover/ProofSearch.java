@@ -211,10 +211,6 @@ public final class ProofSearch implements Prover {
     }
 
     private Solution solveWithin(Formula formula, Bounds bounds, Budget budget) {
-        try {
-            return new CaseSearch(formula, bounds, budget).findSolution();
-        } catch (Budget.ExhaustedException e) {
-            return new Solution.Undecided();
-        }
+        return workspace.getSolver().solveFormula(formula, bounds, budget);
     }
 }

@@ -3,6 +3,7 @@ package io.interlock.core.prover;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.NetworkState;
+import java.util.function.Supplier;
 
 /** What the searches on one state share. Not thread-safe. */
 public final class Workspace {
@@ -15,6 +16,7 @@ public final class Workspace {
     private final EarthIndex earthIndex;
     private final SearchGuide guide;
     private final WorkMeter meter;
+    private FormulaSolver solver = FormulaSolver.SEARCHING;
     private int unchargedVisitCount;
 
     public Workspace(NetworkState state, SearchGuide guide, WorkMeter meter) {
@@ -34,6 +36,21 @@ public final class Workspace {
 
     public long getStepCount() {
         return meter.getStepCount();
+    }
+
+    FormulaSolver getSolver() {
+        return solver;
+    }
+
+    /** Runs {@code check} with {@code checkSolver} for its searches, and within {@code stepLimit}. */
+    <T> T runWith(FormulaSolver checkSolver, long stepLimit, Supplier<T> check) {
+        FormulaSolver outerSolver = solver;
+        solver = checkSolver;
+        try {
+            return meter.runWithin(stepLimit, check);
+        } finally {
+            solver = outerSolver;
+        }
     }
 
     EarthIndex earthIndex() {

@@ -6,6 +6,7 @@ import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.prover.SearchAttempt;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.telemetry.TelemetryBatch;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's side of the state machine for one term. It turns each input into log entries, applies them to the
@@ -108,10 +110,13 @@ public final class Decider {
 
     /** Emits one entry with the answer, or throws {@link RejectedException} and emits none. */
     public Receipt decideRequest(Submission submission) {
-        EntryContent.Answer answer =
-                RequestRouter.answerRequest(new DecisionContext(state, archive, logTimeMs, wallTimeMs), submission);
-        emitEntry(answer);
-        return answer.receipt();
+        return emitAnswer(answerRequest(submission));
+    }
+
+    /** As {@link #decideRequest}, but emits nothing and returns null if the work exceeds what {@code attempt} allows. */
+    public @Nullable Receipt tryRequest(Submission submission, SearchAttempt attempt) {
+        EntryContent.Answer answer = attempt.runCheck(state.getTopology(), () -> answerRequest(submission));
+        return answer == null ? null : emitAnswer(answer);
     }
 
     /** Emits {@code content}, which no user requested, unless the format level lacks its type. */
@@ -126,6 +131,15 @@ public final class Decider {
         unconfirmedGateways.remove(batch.gateway());
 
         return new TelemetryFilter(state, batch.gateway(), logTimeMs, this::emitEntry).filterBatch(batch);
+    }
+
+    private EntryContent.Answer answerRequest(Submission submission) {
+        return RequestRouter.answerRequest(new DecisionContext(state, archive, logTimeMs, wallTimeMs), submission);
+    }
+
+    private Receipt emitAnswer(EntryContent.Answer answer) {
+        emitEntry(answer);
+        return answer.receipt();
     }
 
     private void requireGreaterIncarnation(long incarnation) {

@@ -19,6 +19,7 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.api.Submission;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.Token;
 import io.interlock.core.api.User;
@@ -29,6 +30,7 @@ import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.prover.SearchHints;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.order.OrderTable;
@@ -440,6 +442,13 @@ public final class InterlockState {
     /** Returns the verdict and the color changes of a command at this version. */
     public WhatIfResult previewCommand(WhatIfRequest request) {
         return new CommandDecider(new DecisionContext(this, ArchiveLookup.EMPTY, logTimeMs, 0)).previewCommand(request);
+    }
+
+    /** Runs the searches of {@code submission} at this version, for a {@link Decider} at a later one. It decides nothing. */
+    public SearchHints searchHints(Submission submission, ArchiveLookup archive) {
+        return SearchHints.recordSearches(
+                getTopology(),
+                () -> RequestRouter.answerRequest(new DecisionContext(this, archive, logTimeMs, 0), submission));
     }
 
     /** Returns a checker with this state's rule modes and tags on {@code topology}, such as a modified copy. */

@@ -250,7 +250,7 @@ public final class Replica implements LogListener {
             context.metrics().logTimeJumps().increment();
         }
         workers.setOwnTerm(term);
-        Sequencer leader = new Sequencer(context, clock, incarnation);
+        Sequencer leader = new Sequencer(context, workers, clock, incarnation);
         sequencer = leader;
         gateways.followSequencer(leader);
         gridScans = ScanScheduler.start(context, leader);

@@ -11,6 +11,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.Submission;
 import io.interlock.core.format.FormatLevel;
+import io.interlock.core.prover.SearchAttempt;
 import io.interlock.core.state.Decider;
 import io.interlock.core.state.Effects;
 import io.interlock.core.state.InterlockState;
@@ -25,6 +26,7 @@ import io.interlock.replica.admission.RequestPriority;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.peer.OperationResult;
+import io.interlock.replica.workers.StateWorkers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -54,6 +56,7 @@ public final class Sequencer {
     private final SpeculativeState speculative;
     private final FairQueue<QueuedRequest> queue;
     private final ReceiptPrefetcher receipts;
+    private final HardRequests hardRequests;
     private final QueueDelayLimit delayLimit = new QueueDelayLimit();
 
     private BiConsumer<Request, Runnable> urgentRequestGate = (request, admission) -> admission.run();
@@ -61,15 +64,8 @@ public final class Sequencer {
 
     private boolean isClosed;
 
-    private record QueuedRequest(
-            Submission submission,
-            boolean isUrgent,
-            long arrivalLogTimeMs,
-            long deadlineLogTimeMs,
-            Consumer<OperationResult> callback) {}
-
     /** Starts the term of {@code clock}. The committed state must include the whole log. */
-    public Sequencer(ReplicaContext context, TermClock clock, long incarnation) {
+    public Sequencer(ReplicaContext context, StateWorkers workers, TermClock clock, long incarnation) {
         this.context = context;
         this.clock = clock;
 
@@ -78,6 +74,7 @@ public final class Sequencer {
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
         receipts = new ReceiptPrefetcher(
                 speculative.getRecords()::findReceipt, context.environment().backgroundExecutor());
+        hardRequests = new HardRequests(context, workers, this::resumeRequest, this::handleRequest);
         speculative.startTerm(incarnation);
         pipeline.appendOpenBatch();
     }
@@ -206,6 +203,7 @@ public final class Sequencer {
 
     public void close() {
         isClosed = true;
+        hardRequests.close();
     }
 
     private void schedulePass() {
@@ -244,22 +242,36 @@ public final class Sequencer {
     }
 
     private void handleRequest(QueuedRequest request) {
-        Receipt original = receipts.takeReceipt(request.submission());
         long nowMs = speculative.readLogTimeMs();
         long maxDelayMs = delayLimit.getLimitMs(nowMs);
-        if (original != null) {
-            replayReceipt(request, original);
-        } else if (nowMs > request.deadlineLogTimeMs()) {
-            shedRequest(request, "The deadline of the request passed before the leader could decide it");
-        } else if (!request.isUrgent()
+        if (answerWithoutDeciding(request) || hardRequests.deferRepetition(request)) {
+            return;
+        }
+        if (!request.isUrgent()
                 && queue.getSize() > MAX_REQUESTS_PER_PASS
                 && nowMs - request.arrivalLogTimeMs() > maxDelayMs) {
             shedRequest(request, "The request waited more than " + maxDelayMs + " ms at the leader");
-        } else {
-            long startNs = context.getLoop().getMonotonicTimeNs();
-            decideRequest(request);
-            recordDecisionDuration(Duration.ofNanos(context.getLoop().getMonotonicTimeNs() - startNs));
+        } else if (!decideRequest(request, SearchAttempt.FIRST)) {
+            hardRequests.addRequest(request, nowMs);
         }
+    }
+
+    private boolean resumeRequest(QueuedRequest request, SearchAttempt attempt) {
+        schedulePass();
+        return answerWithoutDeciding(request) || decideRequest(request, attempt);
+    }
+
+    /** Returns whether the key of {@code request} is already used, or its deadline has passed. */
+    private boolean answerWithoutDeciding(QueuedRequest request) {
+        Receipt original = receipts.takeReceipt(request.submission());
+        if (original != null) {
+            replayReceipt(request, original);
+        } else if (speculative.readLogTimeMs() > request.deadlineLogTimeMs()) {
+            shedRequest(request, "The deadline of the request passed before the leader could decide it");
+        } else {
+            return false;
+        }
+        return true;
     }
 
     private void recordDecisionDuration(Duration duration) {
@@ -272,11 +284,16 @@ public final class Sequencer {
         }
     }
 
-    private void decideRequest(QueuedRequest request) {
+    /** Returns false if {@code request} has no answer, because it needs more work than {@code attempt} allows. */
+    private boolean decideRequest(QueuedRequest request, SearchAttempt attempt) {
+        long startNs = context.getLoop().getMonotonicTimeNs();
         Decider decider = speculative.advanceTime();
         try {
-            replyAfterCommit(
-                    request, decider.decideRequest(request.submission()).reply());
+            Receipt receipt = decider.tryRequest(request.submission(), attempt);
+            if (receipt == null) {
+                return false;
+            }
+            replyAfterCommit(request, receipt.reply());
         } catch (RejectedException e) {
             rejectRequest(request, e.getRejection());
         } catch (RuntimeException e) {
@@ -284,7 +301,10 @@ public final class Sequencer {
             request.callback()
                     .accept(new OperationResult.Failed(
                             ServiceException.Kind.UNAVAILABLE, "The leader failed to decide the request; see its log"));
+        } finally {
+            recordDecisionDuration(Duration.ofNanos(context.getLoop().getMonotonicTimeNs() - startNs));
         }
+        return true;
     }
 
     private void replayReceipt(QueuedRequest request, Receipt original) {

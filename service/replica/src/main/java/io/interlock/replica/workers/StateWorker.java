@@ -23,7 +23,6 @@ final class StateWorker {
     private final ReplicaMetrics metrics;
     private final BiConsumer<String, Throwable> fatalErrorHandler;
     private final AtomicInteger pendingEntryCount = new AtomicInteger();
-    private final AtomicInteger pendingTaskCount = new AtomicInteger();
     private @Nullable InterlockState state;
 
     /** {@code verifier} is the worker that checks {@code decision}, the one in {@code entry}; both may be null. */
@@ -40,10 +39,6 @@ final class StateWorker {
 
     int getPendingEntryCount() {
         return pendingEntryCount.get();
-    }
-
-    int getPendingTaskCount() {
-        return pendingTaskCount.get();
     }
 
     /** Continues from a copy of {@code template}, which only workers use. */
@@ -71,11 +66,7 @@ final class StateWorker {
 
     /** Runs {@code task}, which must neither throw nor apply an entry, behind the entries that were enqueued. */
     void runTask(Consumer<InterlockState> task) {
-        pendingTaskCount.incrementAndGet();
-        enqueueWork(() -> {
-            task.accept(Objects.requireNonNull(state));
-            pendingTaskCount.decrementAndGet();
-        });
+        enqueueWork(() -> task.accept(Objects.requireNonNull(state)));
     }
 
     private void enqueueWork(Runnable work) {

@@ -6,10 +6,9 @@ import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.ReplicaMetrics;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -101,8 +100,13 @@ public final class StateWorkers {
             return false;
         }
         sendEntries();
-        Collections.min(workers, Comparator.comparingInt(StateWorker::getPendingTaskCount))
-                .runTask(task);
+        // The first worker that is free takes the task, so that it never waits behind one long search.
+        AtomicBoolean isTaken = new AtomicBoolean();
+        workers.forEach(worker -> worker.runTask(state -> {
+            if (!isTaken.getAndSet(true)) {
+                task.accept(state);
+            }
+        }));
         return true;
     }
 

@@ -1,0 +1,46 @@
+package io.interlock.core.prover;
+
+import io.interlock.core.kernel.logic.WorkMeter;
+import io.interlock.core.topology.TopologyState;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** How much the state thread may search in one attempt to decide a request. See journal/two-tiers.md. */
+public final class SearchAttempt {
+    /** About 2 ms. */
+    private static final long STEP_LIMIT = 20_000;
+
+    /** The alternative to these further steps is a needless refusal. */
+    private static final long LAST_STEP_LIMIT = 2 * STEP_LIMIT;
+
+    /** Limits all work, that of the kernel and the texts included. */
+    public static final SearchAttempt FIRST = new SearchAttempt(null, false);
+
+    private final @Nullable SearchHints hints;
+    private final boolean isLast;
+
+    private SearchAttempt(@Nullable SearchHints hints, boolean isLast) {
+        this.hints = hints;
+        this.isLast = isLast;
+    }
+
+    /** Limits only the searches that {@code hints} do not answer. If {@code isLast}, those may stay undecided. */
+    public static SearchAttempt withHints(SearchHints hints, boolean isLast) {
+        return new SearchAttempt(hints, isLast);
+    }
+
+    /** Returns the result of {@code check} on {@code state}, or null if it needs a worker. Never null in a last attempt. */
+    public <T> @Nullable T runCheck(TopologyState state, Supplier<T> check) {
+        try {
+            return hints == null
+                    ? state.getWorkMeter().runWithin(STEP_LIMIT, check)
+                    : state.getWorkspace()
+                            .runWith(
+                                    new HintedSolver(hints, isLast ? LAST_STEP_LIMIT : STEP_LIMIT, isLast),
+                                    Long.MAX_VALUE,
+                                    check);
+        } catch (WorkMeter.LimitExceededException | HintedSolver.MissingHintException e) {
+            return null;
+        }
+    }
+}

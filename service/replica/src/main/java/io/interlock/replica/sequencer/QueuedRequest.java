@@ -1,0 +1,13 @@
+package io.interlock.replica.sequencer;
+
+import io.interlock.core.api.Submission;
+import io.interlock.replica.peer.OperationResult;
+import java.util.function.Consumer;
+
+/** A request that the leader has accepted and not decided. */
+record QueuedRequest(
+        Submission submission,
+        boolean isUrgent,
+        long arrivalLogTimeMs,
+        long deadlineLogTimeMs,
+        Consumer<OperationResult> callback) {}

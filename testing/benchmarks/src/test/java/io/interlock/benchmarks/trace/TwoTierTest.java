@@ -1,0 +1,75 @@
+package io.interlock.benchmarks.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.benchmarks.check.Grids;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.prover.SearchAttempt;
+import io.interlock.core.prover.SearchHints;
+import io.interlock.core.rules.CommandEvaluator;
+import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.Verdict;
+import io.interlock.core.topology.TopologyState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Replays a trace through both tiers, with a worker whose state lags, and compares with a search without tiers. */
+class TwoTierTest {
+    @ParameterizedTest
+    @CsvSource({"restoration, 5", "half-silent, 500"})
+    void outdatedHintsNeverChangeAVerdict(String traceName, int laggingChangeCount) throws IOException {
+        Trace trace = Trace.readFile(Path.of("traces", traceName + Trace.FILE_SUFFIX), null);
+        TopologyState leader = Grids.createNormalState(trace.model());
+        TopologyState worker = leader.copy();
+        TopologyState reference = Grids.createNormalState(trace.model());
+        ArrayDeque<Trace.Change> laggingChanges = new ArrayDeque<>();
+        int hardCount = 0;
+        int validatedCount = 0;
+        for (Trace.Event event : trace.events()) {
+            if (event instanceof Trace.Change change) {
+                change.action().accept(leader);
+                change.action().accept(reference);
+                laggingChanges.add(change);
+                if (laggingChanges.size() > laggingChangeCount) {
+                    laggingChanges.remove().action().accept(worker);
+                }
+            } else if (event instanceof Trace.Request request
+                    && SearchAttempt.FIRST.runCheck(leader, () -> decideRequest(leader, request)) == null) {
+                hardCount++;
+                SearchHints hints = SearchHints.recordSearches(worker, () -> decideRequest(worker, request));
+                Verdict verdict =
+                        SearchAttempt.withHints(hints, false).runCheck(leader, () -> decideRequest(leader, request));
+                if (verdict != null) {
+                    validatedCount++;
+                    assertAgreement(request.command(), verdict, decideRequest(reference, request));
+                }
+            }
+        }
+
+        assertThat(validatedCount).isPositive().isGreaterThan(hardCount / 2);
+    }
+
+    private static void assertAgreement(Command command, Verdict actual, Verdict expected) {
+        if (actual.reasons().stream().noneMatch(Reason::undecided)
+                && expected.reasons().stream().noneMatch(Reason::undecided)) {
+            assertThat(actual.approval() == null).as("%s", command).isEqualTo(expected.approval() == null);
+            assertThat(actual.reasons().stream().flatMap(reason -> reason.loads().stream()))
+                    .as("%s", command)
+                    .containsExactlyElementsOf(expected.reasons().stream()
+                            .flatMap(reason -> reason.loads().stream())
+                            .toList());
+        }
+    }
+
+    private static Verdict decideRequest(TopologyState state, Trace.Request request) {
+        return Grids.decideCommand(
+                new CommandEvaluator(state, RuleModes.DEFAULTS, point -> 100),
+                state.getModel(),
+                request.command(),
+                request.permitId());
+    }
+}
