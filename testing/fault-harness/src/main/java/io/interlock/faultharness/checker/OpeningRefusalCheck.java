@@ -1,5 +1,8 @@
 package io.interlock.faultharness.checker;
 
+import io.interlock.faultharness.recording.ScadaCommand;
+
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -71,7 +74,7 @@ final class OpeningRefusalCheck {
         return switch (code) {
             case "ALREADY_IN_POSITION" ->
                 !hasConstantReport(device, true, refusal.earliestNs() - FieldHistory.MAX_READING_AGE_NS, refusal);
-            case "UNDELIVERABLE" -> !isFresh(refusal);
+            case "UNDELIVERABLE" -> !isFresh(refusal) || mayComeFromReplacedGateway(refusal);
             case "ADDRESS_UNVERIFIED" ->
                 dispatchesByStation.getOrDefault(device.station(), List.of()).stream()
                         .anyMatch(dispatch -> explainsSuspicion(dispatch, refusal));
@@ -101,7 +104,13 @@ final class OpeningRefusalCheck {
                                 refusal));
     }
 
-    private boolean isFresh(TimedDecision timed) {
+    /** After a fault, a SCADA can still be connected to the gateway that the station no longer serves. */
+private boolean mayComeFromReplacedGateway(TimedDecision refusal) {
+long recoveryNs = (long) (AvailabilityCheck.MAX_RECOVERY_SECONDS * 1e9);
+return refusal.decision().requestKey().startsWith(ScadaCommand.USER + "/") && run.service().hasFault(refusal.earliestNs() - recoveryNs, refusal.latestNs());
+}
+
+private boolean isFresh(TimedDecision timed) {
         return run.service()
                 .findFreshStations(timed)
                 .test(timed.decision().device().station());
