@@ -64,7 +64,6 @@ public final class Gateway implements AutoCloseable {
                 metrics,
                 StationSetups.describeStations(outstations, iec104 == null ? null : iec104.proxy()));
         DiagnosisReporter diagnoses = new DiagnosisReporter(uplink);
-        uplink.addListener(diagnoses);
         DriverContext context = new DriverContext(
                 environment.stationLoops(),
                 uplink::getCluster,
@@ -76,7 +75,9 @@ public final class Gateway implements AutoCloseable {
                 openSessions);
         for (StationDriver driver : createDrivers(configuration, outstations, environment, uplink, diagnoses)) {
             components.add(driver.start(context));
-        }
+}
+// A new leader must know the active connections before it judges the unconfirmed events.
+uplink.addListener(diagnoses);
         uplinkLoop.execute(
                 () -> uplink.start(environment.network(), configuration.replicas(), tuning.getBatchIntervalNs()));
         components.add(() -> uplinkLoop.execute(uplink::stop));

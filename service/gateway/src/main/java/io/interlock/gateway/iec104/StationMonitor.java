@@ -143,12 +143,12 @@ final class StationMonitor {
                 changes.add(new ObjectEvent(key.point(), key.address(), event.getRawValue()));
             }
         });
-        if (mustBeLogged
-                || !changes.equals(publishedEvents)
-                || (isPublicationSuperseded && !Set.copyOf(changes).equals(Set.copyOf(otherGatewayEvents)))) {
+        // The report of another gateway may have removed acknowledged events from the log.
+boolean isRepeated = isPublicationSuperseded && !Set.copyOf(changes).equals(Set.copyOf(otherGatewayEvents));
+if (mustBeLogged || isRepeated || !changes.equals(publishedEvents)) {
             publishedEvents = changes;
             isPublicationSuperseded = false;
-            reporter.reportUnconfirmedEvents(station.getId(), changes, mustBeLogged);
+            reporter.reportUnconfirmedEvents(station.getId(), changes, mustBeLogged || (isRepeated && station.settings().usesSingleActiveConnection()));
         }
         updateAlarm();
     }
@@ -174,11 +174,11 @@ final class StationMonitor {
         isPublicationSuperseded = true;
         Map<UnconfirmedEvent, Integer> values = indexValues(otherGatewayEvents);
         Map<UnconfirmedEvent, Integer> previousValues = indexValues(previous);
-        for (UnconfirmedEvent event : events.values()) {
-            Integer value = values.get(event);
+        boolean isOnlyReceiver = station.settings().usesSingleActiveConnection();
+for (UnconfirmedEvent event : events.values()) {
+Integer value = values.get(event);
             boolean wasReported = Objects.equals(previousValues.get(event), event.getRawValue());
-            boolean hasOwnEvent =
-                    (event.isChange() && !wasReported) || mayHaveNewerEvent(event, value, received.isReplay());
+            boolean hasOwnEvent = (event.isChange() && (isOnlyReceiver || !wasReported)) || mayHaveNewerEvent(event, value, isOnlyReceiver || received.isReplay());
             if (readings == null
                     ? value != null || !received.isReplay()
                     : !hasOwnEvent && (value != null || wasReported)) {
@@ -197,11 +197,10 @@ final class StationMonitor {
     }
 
     /** Some stations send each event to only one of their connections, so an old change on this one proves nothing. */
-    private boolean mayHaveNewerEvent(UnconfirmedEvent event, @Nullable Integer otherValue, boolean isReplay) {
+    private boolean mayHaveNewerEvent(UnconfirmedEvent event, @Nullable Integer otherValue, boolean isOtherValueOld) {
         Long changeTimeNs = changeTimesNs.get(event);
         return changeTimeNs != null
-                && (isReplay
-                        || (otherValue == null && !event.isAdopted())
+                && (isOtherValueOld || (otherValue == null && !event.isAdopted())
                         || loop.getMonotonicTimeNs() - changeTimeNs < MAX_GATEWAY_LAG_NS);
     }
 

@@ -34,6 +34,7 @@ final class ActiveGatewaySelector {
     private final Map<String, Member> membersByGateway = new TreeMap<>();
     private List<String> stations = List.of();
     private boolean isProxied;
+private @Nullable Member latestStarted;
     private @Nullable Timestamp pendingStart;
 
     /** The standby at the time when the outstation ended the active connection, until it is known to have survived. */
@@ -88,7 +89,11 @@ final class ActiveGatewaySelector {
         isProxied = state.isProxied();
         Phase phase = state.phase();
         Member previous = membersByGateway.put(gateway, new Member(gateway, phase, nowNs - state.timeSinceStartNs()));
-        if (phase.isStarted() && isAbout(suspectedEviction, gateway)) {
+        Member active = findActiveMember();
+if (active != null && (latestStarted == null || active.startNs - latestStarted.startNs > 0)) {
+latestStarted = active;
+}
+if (phase.isStarted() && isAbout(suspectedEviction, gateway)) {
             countEviction(nowNs);
         }
         if (phase.isStarted() || !phase.isConnected()) {
@@ -110,15 +115,16 @@ final class ActiveGatewaySelector {
         updateSelection(false, nowNs);
     }
 
-    /** Activates a standby despite any backoff, and returns true if a gateway is now starting. */
-    boolean startForOpening(long nowNs) {
+    /** Activates a standby despite any backoff, and returns since when a gateway is starting, if one is. */
+@Nullable Long startForOpening(long nowNs) {
         updateSelection(true, nowNs);
-        return pendingStart != null;
+        return pendingStart == null ? null : pendingStart.timeNs();
     }
 
-    boolean hasStation(String station) {
-        return stations.contains(station);
-    }
+    /** Returns whether {@code gateway} sent the latest known STARTDT, even if that connection has ended since. */
+boolean hasStartedLast(String gateway) {
+return latestStarted != null && latestStarted.gateway.equals(gateway);
+}
 
     private void updateSelection(boolean isUrgent, long nowNs) {
         if (suspectedEviction != null && nowNs - suspectedEviction.timeNs() >= SURVIVAL_PERIOD_NS) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private static final long REPORT_TIMEOUT_NS = MILLISECONDS.toNanos(1_500);
 
-    /** Leaves time to answer the opening within 250 ms. */
+    /** Runs from the activation, so that a silent station delays few openings. It leaves time to answer within 250 ms. */
     private static final long MAX_OPENING_DELAY_NS = MILLISECONDS.toNanos(150);
 
     private static final long OPENING_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
@@ -36,7 +36,8 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private final Sequencer sequencer;
     private final Map<String, GatewaySession> sessionByGateway;
     private final long startNs;
-    private final Map<String, ActiveGatewaySelector> selectorsByStation = new LinkedHashMap<>();
+    private final List<ActiveGatewaySelector> selectors = new ArrayList<>();
+private final Map<String, ActiveGatewaySelector> selectorsByStation = new HashMap<>();
     private final Map<String, Contact> contactsByGateway = new HashMap<>();
     private final Map<Recipient, List<String>> unsentStations = new LinkedHashMap<>();
 
@@ -61,8 +62,7 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
                 (key, contact) ->
                         contact != null && contact.session().equals(session) ? contact : new Contact(session, nowNs));
         for (ConnectionState connection : report.connections()) {
-            ActiveGatewaySelector selector = selectorsByStation.computeIfAbsent(
-                    connection.stations().getFirst(), station -> new ActiveGatewaySelector(this));
+            ActiveGatewaySelector selector = getOrCreateSelector(connection.stations());
             selector.applyState(gateway, connection, nowNs);
             selector.updateSelection(nowNs);
         }
@@ -71,7 +71,7 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
 
     void removeGateway(String gateway) {
         contactsByGateway.remove(gateway);
-        selectorsByStation.values().forEach(selector -> selector.removeGateway(gateway));
+        selectors.forEach(selector -> selector.removeGateway(gateway));
         updateSelections();
     }
 
@@ -79,11 +79,17 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         long nowNs = loop.getMonotonicTimeNs();
         contactsByGateway.replaceAll((gateway, contact) ->
                 contact.session().isResponsive() ? contact : new Contact(contact.session(), nowNs));
-        selectorsByStation.values().forEach(selector -> selector.updateSelection(nowNs));
+        selectors.forEach(selector -> selector.updateSelection(nowNs));
         flushActivations();
     }
 
-    /** Returns whether the term is so new that a running gateway may not have reached its leader yet. */
+    /** Returns whether {@code station} has a single active connection, and {@code gateway} may lack its latest events. */
+boolean isReplaced(String gateway, String station) {
+ActiveGatewaySelector selector = selectorsByStation.get(station);
+return selector != null && !selector.hasStartedLast(gateway);
+}
+
+/** Returns whether the term is so new that a running gateway may not have reached its leader yet. */
     boolean isAwaitingGateways() {
         return loop.getMonotonicTimeNs() - startNs < REPORT_TIMEOUT_NS;
     }
@@ -144,20 +150,17 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     /** Delays an opening at a station without a started connection while a standby starts. Others are admitted at once. */
     private void admitOpening(Request request, Runnable admission) {
         String station = selectorsByStation.isEmpty() ? null : findStation(request);
-        if (station != null && !isStationFresh(station)) {
-            long nowNs = loop.getMonotonicTimeNs();
-            for (ActiveGatewaySelector selector : selectorsByStation.values()) {
-                if (selector.hasStation(station) && selector.startForOpening(nowNs)) {
-                    flushActivations();
-                    admitWhenFresh(station, admission, nowNs + MAX_OPENING_DELAY_NS);
-                    return;
-                }
-            }
-        }
-        admission.run();
-    }
+        ActiveGatewaySelector selector = station == null ? null : selectorsByStation.get(station);
+Long activationNs = station == null || selector == null || isStationFresh(station) ? null : selector.startForOpening(loop.getMonotonicTimeNs());
+if (station != null && activationNs != null) {
+flushActivations();
+admitWhenFresh(station, admission, activationNs + MAX_OPENING_DELAY_NS);
+} else {
+admission.run();
+}
+}
 
-    private void admitWhenFresh(String station, Runnable admission, long deadlineNs) {
+private void admitWhenFresh(String station, Runnable admission, long deadlineNs) {
         if (isStationFresh(station) || loop.getMonotonicTimeNs() - deadlineNs >= 0) {
             admission.run();
         } else {
@@ -179,7 +182,17 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         return permit == null || permit.action() != Action.OPEN ? null : permit.station();
     }
 
-    private void flushActivations() {
+    private ActiveGatewaySelector getOrCreateSelector(List<String> stations) {
+ActiveGatewaySelector known = selectorsByStation.get(stations.getFirst());
+ActiveGatewaySelector selector = known == null ? new ActiveGatewaySelector(this) : known;
+if (known == null) {
+selectors.add(selector);
+}
+stations.forEach(station -> selectorsByStation.put(station, selector));
+return selector;
+}
+
+private void flushActivations() {
         unsentStations.forEach((recipient, stations) -> {
             GatewaySession session = sessionByGateway.get(recipient.gateway());
             if (session != null) {

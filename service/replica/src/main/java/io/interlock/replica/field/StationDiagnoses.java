@@ -1,5 +1,9 @@
 package io.interlock.replica.field;
 
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+
+
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
@@ -55,16 +59,21 @@ final class StationDiagnoses {
         }
     }
 
-    void relayUnconfirmedEvents(GatewaySession sender, GatewayToReplica.UnconfirmedEventReport report) {
+    /** If {@code isOutdated}, the report only adds events of objects that have none. */
+void relayUnconfirmedEvents(GatewaySession sender, GatewayToReplica.UnconfirmedEventReport report, boolean isOutdated) {
         String station = report.station();
         if (sequencer.getSpeculativeState().getModel().getStations().findIndex(station) == IdIndex.ABSENT) {
             return;
         }
-        eventsByStation.compute(station, (key, previous) -> report.events().isEmpty() ? null : report.events());
+        Map<List<Object>, ObjectEvent> eventsByObject = new LinkedHashMap<>();
+Stream.concat(isOutdated ? eventsByStation.getOrDefault(station, List.of()).stream() : Stream.empty(), report.events().stream())
+.forEach(event -> eventsByObject.putIfAbsent(List.of(event.point(), event.address()), event));
+List<ObjectEvent> events = List.copyOf(eventsByObject.values());
+eventsByStation.compute(station, (key, previous) -> events.isEmpty() ? null : events);
         if (report.mustBeLogged() || !getLoggedEvents(station).isEmpty()) {
             additionsByStation.merge(station, report.mustBeLogged(), Boolean::logicalOr);
         }
-        var message = new ReplicaToGateway.UnconfirmedEvents(station, report.events(), false);
+        var message = new ReplicaToGateway.UnconfirmedEvents(station, events, false);
         sessions.stream().filter(session -> !session.equals(sender)).forEach(session -> session.sendMessage(message));
     }
 
