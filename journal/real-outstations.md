@@ -32,8 +32,7 @@ A scripted outstation against real processes then showed three gaps:
 | Only one of two active connections gets the event | The other gateway believed the cache. | It adopts the event, unless the object has changed on its own connection. |
 | The alarm is cleared before the other gateway's 10 s have passed | It was raised again. | A withdrawal also discards an equal event that is contradicted for 8 s. |
 
-Events are still not logged. One is lost if its only receiver dies before it reaches a leader, or if both gateways and the leader
-restart together.
+That left events in memory only. [unconfirmed-events.md](unconfirmed-events.md) has how they are now kept.
 
 ## Which gateway to follow
 

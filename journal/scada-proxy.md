@@ -21,6 +21,27 @@ Only the chosen designs were built. The alternatives below were rejected by argu
 | When is the old gateway stopped? | After the new one's STARTDT is confirmed | Before: a silent RTU would cause a takeover every 2 s. |
 | Does a second SCADA connection evict the first? | No; each started one has its own queue. | As in a redundancy group: a faulty master would then harm the other. |
 
+## Transparency
+
+The first proxy sent its own command frames. That defeated the RTU's check of the time tag, and one set of settings had to fit all switches.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where do the SCADA's frames wait for the dispatch? | In the gateway, by device, action and deadline, beyond the SCADA's connection | In the log: only this gateway can execute the command anyway. In the session: a disconnection would restore the gateway's own tag. |
+| Which tag has a select that waited for the operator? | The execute's, if both were equally old on arrival | Its own: an RTU with a tolerance of 10 s would fail every slow operator. Always the execute's: an outdated select would pass. |
+| Which poll data is relayed? | A value that changed between two replies and is still unsent at the next | Any that differs from the last one sent: a cached reply would revert an event in the SCADA, and a reply that overtakes an event would precede its time tag. |
+| When does a poll time out? | After 8 s without reply data | 8 s after the request: a general interrogation at 9.6 kbit/s takes longer. |
+| What follows `FOREIGN_MASTER`? | STARTDT after 10, 20, then every 40 s | Waiting for two operators: a flapping link left the station unknown, and its openings went to an ended connection. |
+| An opening during that time? | It activates the standby, and waits up to 150 ms from then | Refusing it once: a second request in an emergency. Waiting 150 ms from the request: at silent stations, that raised the median emergency opening of a proxied storm to 71 ms, from 11 ms without proxies. |
+
+The return of a quorum disconnected the SCADA because a leader without a quorum loses both gateways, and then activated the first
+to return. A standby that has been in contact for under 1.5 s now waits for the other configured gateway. Real processes
+then kept the SCADA in 8 of 8 pauses of a quorum.
+
+One execution in 4,257 had started 4.39 s after the SCADA's execute, against a bound of 4 s. That bound adds the delivery deadline and
+the select timeout, but the RTU operated on the select, which had waited in its socket during a pause. No gateway can recall a sent frame. Only
+the time tag (5 s in the simulator) bounds such a station, and `maxCommandDelayMs` (10 s) already covers it, so the check now uses the tag there.
+
 ## Measurements
 
 32 cores (AMD EPYC), nothing else running, 420 proxied stations, 150,000 updates and 60 commands a second, three runs each.

@@ -75,9 +75,9 @@ public final class Gateway implements AutoCloseable {
                 openSessions);
         for (StationDriver driver : createDrivers(configuration, outstations, environment, uplink, diagnoses)) {
             components.add(driver.start(context));
-}
-// A new leader must know the active connections before it judges the unconfirmed events.
-uplink.addListener(diagnoses);
+        }
+        // A new leader must know the active connections before it judges the unconfirmed events.
+        uplink.addListener(diagnoses);
         uplinkLoop.execute(
                 () -> uplink.start(environment.network(), configuration.replicas(), tuning.getBatchIntervalNs()));
         components.add(() -> uplinkLoop.execute(uplink::stop));

@@ -39,7 +39,9 @@ final class DataTransfer {
     /** The unterminated interrogation of another master that replaced no poll. */
     private @Nullable Asdu relayedInterrogation;
 
+    private @Nullable Asdu waitingInterrogation;
     private long lastReplyActivityNs;
+    private long relayedSendTimeNs;
     private @Nullable Long latestAnsweredSendTimeNs;
 
     private record OverflowSignal(StationReadings station, PointAddress point) {
@@ -87,17 +89,16 @@ final class DataTransfer {
         }
     }
 
-    /** Returns true if {@code request} of another master replaces the next poll, and false if the caller must send it. */
-    boolean acceptRelayedInterrogation(Asdu request, long nowNs) {
+    /** Makes {@code request} of another master replace the next poll or, if it covers other points, wait for the current one. */
+    void acceptRelayedInterrogation(Asdu request) {
         Poller poller = pollersByCommonAddress.get(request.commonAddress());
-        boolean replacesPoll = poller != null && poller.tryReplaceNextPoll(request);
-        relayedInterrogation = replacesPoll ? null : request;
-        lastReplyActivityNs = nowNs;
-        return replacesPoll;
+        relayedInterrogation = null;
+        waitingInterrogation = poller != null && poller.tryReplaceNextPoll(request) ? null : request;
     }
 
     boolean hasWaitingInterrogation() {
-        return pollersByCommonAddress.values().stream().anyMatch(Poller::hasWaitingRelayedRequest);
+        return waitingInterrogation != null
+                || pollersByCommonAddress.values().stream().anyMatch(Poller::hasWaitingRelayedRequest);
     }
 
     /** Returns true if data of an interrogation that replaced no poll may still arrive. */
@@ -120,8 +121,27 @@ final class DataTransfer {
         if (!isSelectOutstanding) {
             clockSetters.forEach(setter -> setter.sendIfDue(nowNs));
         }
+        sendWaitingInterrogation(nowNs);
+        boolean isStationBusy = isSelectOutstanding
+                || waitingInterrogation != null
+                || (relayedInterrogation != null && nowNs - relayedSendTimeNs < RELAYED_REPLY_TIMEOUT_NS);
         for (Poller poller : pollersByCommonAddress.values()) {
-            poller.advancePoll(isSelectOutstanding, nowNs);
+            poller.advancePoll(isStationBusy, nowNs);
+        }
+    }
+
+    /** A station that serves one interrogation at a time would reject it because of a poll. */
+    private void sendWaitingInterrogation(long nowNs) {
+        if (waitingInterrogation == null) {
+            return;
+        }
+        Poller poller = pollersByCommonAddress.get(waitingInterrogation.commonAddress());
+        if (poller == null || !poller.isOutstanding()) {
+            relayedInterrogation = waitingInterrogation;
+            waitingInterrogation = null;
+            relayedSendTimeNs = nowNs;
+            lastReplyActivityNs = nowNs;
+            sender.sendAsdu(relayedInterrogation);
         }
     }
 

@@ -171,12 +171,8 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
 
     @Override
     public void relayInterrogation(byte[] asdu) {
-        if (transfer.acceptRelayedInterrogation(
-                requireNonNull(AsduCodec.decodeAsdu(asdu)), loop.getMonotonicTimeNs())) {
-            scheduleTimer(0);
-        } else {
-            relayAsdu(asdu);
-        }
+        transfer.acceptRelayedInterrogation(requireNonNull(AsduCodec.decodeAsdu(asdu)));
+        scheduleTimer(0);
     }
 
     @Override

@@ -51,10 +51,9 @@ final class PollSchedule {
         return sendTimeNs;
     }
 
-    /** A poll would delay the confirmation of a select, so it waits for that while the readings stay fresh. */
-    boolean isDue(boolean isSelectOutstanding, long nowNs) {
-        return nowNs - (isUrgent ? earliestTimeNs : dueTimeNs) >= 0
-                && (!isSelectOutstanding || nowNs - latestTimeNs >= 0);
+    /** A poll would disturb a select or the interrogation of another master, so it waits while the readings stay fresh. */
+    boolean isDue(boolean isStationBusy, long nowNs) {
+        return nowNs - (isUrgent ? earliestTimeNs : dueTimeNs) >= 0 && (!isStationBusy || nowNs - latestTimeNs >= 0);
     }
 
     /** Returns true if an earlier poll has completed, and its readings are about to expire or have expired. */

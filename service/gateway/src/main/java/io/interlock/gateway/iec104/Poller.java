@@ -83,7 +83,7 @@ final class Poller {
     }
 
     /** Ends a poll that waits for nothing more, and starts one that is due. Call it after each frame and timer. */
-    void advancePoll(boolean isSelectOutstanding, long nowNs) {
+    void advancePoll(boolean isStationBusy, long nowNs) {
         if (phase == Phase.CONFIRMED && !settings.expectsInterrogationTermination()) {
             if (unterminatedReply.isComplete(nowNs - lastResponseNs)) {
                 unterminatedReply.endReply();
@@ -96,7 +96,7 @@ final class Poller {
         if (phase == Phase.READING && reader.advanceReads(nowNs)) {
             completePoll(nowNs);
         }
-        if (phase == Phase.IDLE && sender.isWindowOpen() && schedule.isDue(isSelectOutstanding, nowNs)) {
+        if (phase == Phase.IDLE && sender.isWindowOpen() && schedule.isDue(isStationBusy, nowNs)) {
             phase = Phase.REQUESTED;
             sendRequest(nowNs);
         }

@@ -16,8 +16,8 @@ public interface StationChannel {
     void relayAsdu(byte[] asdu);
 
     /**
-     * Sends another master's interrogation command. One that covers the polled points waits for the outstanding poll
-     * and replaces the next one. At most one waits for each common address; a later one replaces it.
+     * Sends another master's interrogation command after the outstanding poll. One that covers the polled points
+     * replaces the next poll. At most one waits for each common address; a later one replaces it.
      */
     void relayInterrogation(byte[] asdu);
 

@@ -144,11 +144,14 @@ final class StationMonitor {
             }
         });
         // The report of another gateway may have removed acknowledged events from the log.
-boolean isRepeated = isPublicationSuperseded && !Set.copyOf(changes).equals(Set.copyOf(otherGatewayEvents));
-if (mustBeLogged || isRepeated || !changes.equals(publishedEvents)) {
+        boolean isRepeated = isPublicationSuperseded && !Set.copyOf(changes).equals(Set.copyOf(otherGatewayEvents));
+        if (mustBeLogged || isRepeated || !changes.equals(publishedEvents)) {
             publishedEvents = changes;
             isPublicationSuperseded = false;
-            reporter.reportUnconfirmedEvents(station.getId(), changes, mustBeLogged || (isRepeated && station.settings().usesSingleActiveConnection()));
+            reporter.reportUnconfirmedEvents(
+                    station.getId(),
+                    changes,
+                    mustBeLogged || (isRepeated && station.settings().usesSingleActiveConnection()));
         }
         updateAlarm();
     }
@@ -175,10 +178,13 @@ if (mustBeLogged || isRepeated || !changes.equals(publishedEvents)) {
         Map<UnconfirmedEvent, Integer> values = indexValues(otherGatewayEvents);
         Map<UnconfirmedEvent, Integer> previousValues = indexValues(previous);
         boolean isOnlyReceiver = station.settings().usesSingleActiveConnection();
-for (UnconfirmedEvent event : events.values()) {
-Integer value = values.get(event);
+        for (UnconfirmedEvent event : events.values()) {
+            Integer value = values.get(event);
             boolean wasReported = Objects.equals(previousValues.get(event), event.getRawValue());
-            boolean hasOwnEvent = (event.isChange() && (isOnlyReceiver || !wasReported)) || mayHaveNewerEvent(event, value, isOnlyReceiver || received.isReplay());
+            // For a single active connection the leader orders the reports, so only its replay can lack an event.
+            boolean mayBeUnknownToLeader = isOnlyReceiver ? received.isReplay() && !event.isAdopted() : !wasReported;
+            boolean hasOwnEvent = (event.isChange() && mayBeUnknownToLeader)
+                    || mayHaveNewerEvent(event, value, isOnlyReceiver || received.isReplay());
             if (readings == null
                     ? value != null || !received.isReplay()
                     : !hasOwnEvent && (value != null || wasReported)) {
@@ -200,7 +206,8 @@ Integer value = values.get(event);
     private boolean mayHaveNewerEvent(UnconfirmedEvent event, @Nullable Integer otherValue, boolean isOtherValueOld) {
         Long changeTimeNs = changeTimesNs.get(event);
         return changeTimeNs != null
-                && (isOtherValueOld || (otherValue == null && !event.isAdopted())
+                && (isOtherValueOld
+                        || (otherValue == null && !event.isAdopted())
                         || loop.getMonotonicTimeNs() - changeTimeNs < MAX_GATEWAY_LAG_NS);
     }
 

@@ -37,7 +37,7 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
     private final Map<String, GatewaySession> sessionByGateway;
     private final long startNs;
     private final List<ActiveGatewaySelector> selectors = new ArrayList<>();
-private final Map<String, ActiveGatewaySelector> selectorsByStation = new HashMap<>();
+    private final Map<String, ActiveGatewaySelector> selectorsByStation = new HashMap<>();
     private final Map<String, Contact> contactsByGateway = new HashMap<>();
     private final Map<Recipient, List<String>> unsentStations = new LinkedHashMap<>();
 
@@ -84,12 +84,12 @@ private final Map<String, ActiveGatewaySelector> selectorsByStation = new HashMa
     }
 
     /** Returns whether {@code station} has a single active connection, and {@code gateway} may lack its latest events. */
-boolean isReplaced(String gateway, String station) {
-ActiveGatewaySelector selector = selectorsByStation.get(station);
-return selector != null && !selector.hasStartedLast(gateway);
-}
+    boolean isReplaced(String gateway, String station) {
+        ActiveGatewaySelector selector = selectorsByStation.get(station);
+        return selector != null && !selector.hasStartedLast(gateway);
+    }
 
-/** Returns whether the term is so new that a running gateway may not have reached its leader yet. */
+    /** Returns whether the term is so new that a running gateway may not have reached its leader yet. */
     boolean isAwaitingGateways() {
         return loop.getMonotonicTimeNs() - startNs < REPORT_TIMEOUT_NS;
     }
@@ -151,16 +151,18 @@ return selector != null && !selector.hasStartedLast(gateway);
     private void admitOpening(Request request, Runnable admission) {
         String station = selectorsByStation.isEmpty() ? null : findStation(request);
         ActiveGatewaySelector selector = station == null ? null : selectorsByStation.get(station);
-Long activationNs = station == null || selector == null || isStationFresh(station) ? null : selector.startForOpening(loop.getMonotonicTimeNs());
-if (station != null && activationNs != null) {
-flushActivations();
-admitWhenFresh(station, admission, activationNs + MAX_OPENING_DELAY_NS);
-} else {
-admission.run();
-}
-}
+        Long activationNs = station == null || selector == null || isStationFresh(station)
+                ? null
+                : selector.startForOpening(loop.getMonotonicTimeNs());
+        if (station != null && activationNs != null) {
+            flushActivations();
+            admitWhenFresh(station, admission, activationNs + MAX_OPENING_DELAY_NS);
+        } else {
+            admission.run();
+        }
+    }
 
-private void admitWhenFresh(String station, Runnable admission, long deadlineNs) {
+    private void admitWhenFresh(String station, Runnable admission, long deadlineNs) {
         if (isStationFresh(station) || loop.getMonotonicTimeNs() - deadlineNs >= 0) {
             admission.run();
         } else {
@@ -183,16 +185,16 @@ private void admitWhenFresh(String station, Runnable admission, long deadlineNs)
     }
 
     private ActiveGatewaySelector getOrCreateSelector(List<String> stations) {
-ActiveGatewaySelector known = selectorsByStation.get(stations.getFirst());
-ActiveGatewaySelector selector = known == null ? new ActiveGatewaySelector(this) : known;
-if (known == null) {
-selectors.add(selector);
-}
-stations.forEach(station -> selectorsByStation.put(station, selector));
-return selector;
-}
+        ActiveGatewaySelector known = selectorsByStation.get(stations.getFirst());
+        ActiveGatewaySelector selector = known == null ? new ActiveGatewaySelector(this) : known;
+        if (known == null) {
+            selectors.add(selector);
+        }
+        stations.forEach(station -> selectorsByStation.put(station, selector));
+        return selector;
+    }
 
-private void flushActivations() {
+    private void flushActivations() {
         unsentStations.forEach((recipient, stations) -> {
             GatewaySession session = sessionByGateway.get(recipient.gateway());
             if (session != null) {

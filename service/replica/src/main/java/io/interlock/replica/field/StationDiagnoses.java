@@ -1,9 +1,5 @@
 package io.interlock.replica.field;
 
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-
-
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
@@ -12,10 +8,12 @@ import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.sequencer.Sequencer;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Handles, for one term, what gateways know about IEC 104 stations beyond their readings. Link problems are logged.
@@ -60,16 +58,19 @@ final class StationDiagnoses {
     }
 
     /** If {@code isOutdated}, the report only adds events of objects that have none. */
-void relayUnconfirmedEvents(GatewaySession sender, GatewayToReplica.UnconfirmedEventReport report, boolean isOutdated) {
+    void relayUnconfirmedEvents(
+            GatewaySession sender, GatewayToReplica.UnconfirmedEventReport report, boolean isOutdated) {
         String station = report.station();
         if (sequencer.getSpeculativeState().getModel().getStations().findIndex(station) == IdIndex.ABSENT) {
             return;
         }
         Map<List<Object>, ObjectEvent> eventsByObject = new LinkedHashMap<>();
-Stream.concat(isOutdated ? eventsByStation.getOrDefault(station, List.of()).stream() : Stream.empty(), report.events().stream())
-.forEach(event -> eventsByObject.putIfAbsent(List.of(event.point(), event.address()), event));
-List<ObjectEvent> events = List.copyOf(eventsByObject.values());
-eventsByStation.compute(station, (key, previous) -> events.isEmpty() ? null : events);
+        Stream.concat(
+                        isOutdated ? eventsByStation.getOrDefault(station, List.of()).stream() : Stream.empty(),
+                        report.events().stream())
+                .forEach(event -> eventsByObject.putIfAbsent(List.of(event.point(), event.address()), event));
+        List<ObjectEvent> events = List.copyOf(eventsByObject.values());
+        eventsByStation.compute(station, (key, previous) -> events.isEmpty() ? null : events);
         if (report.mustBeLogged() || !getLoggedEvents(station).isEmpty()) {
             additionsByStation.merge(station, report.mustBeLogged(), Boolean::logicalOr);
         }

@@ -1,13 +1,11 @@
 package io.interlock.faultharness.checker;
 
-import io.interlock.faultharness.recording.ScadaCommand;
-
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.grid.Value;
+import io.interlock.faultharness.recording.ScadaCommand;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -105,12 +103,13 @@ final class OpeningRefusalCheck {
     }
 
     /** After a fault, a SCADA can still be connected to the gateway that the station no longer serves. */
-private boolean mayComeFromReplacedGateway(TimedDecision refusal) {
-long recoveryNs = (long) (AvailabilityCheck.MAX_RECOVERY_SECONDS * 1e9);
-return refusal.decision().requestKey().startsWith(ScadaCommand.USER + "/") && run.service().hasFault(refusal.earliestNs() - recoveryNs, refusal.latestNs());
-}
+    private boolean mayComeFromReplacedGateway(TimedDecision refusal) {
+        long recoveryNs = (long) (AvailabilityCheck.MAX_RECOVERY_SECONDS * 1e9);
+        return refusal.decision().requestKey().startsWith(ScadaCommand.USER + "/")
+                && run.service().hasFault(refusal.earliestNs() - recoveryNs, refusal.latestNs());
+    }
 
-private boolean isFresh(TimedDecision timed) {
+    private boolean isFresh(TimedDecision timed) {
         return run.service()
                 .findFreshStations(timed)
                 .test(timed.decision().device().station());

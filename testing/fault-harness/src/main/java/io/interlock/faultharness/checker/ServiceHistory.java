@@ -57,14 +57,13 @@ final class ServiceHistory {
         }
         long startNs = before.getValue().sendNs();
         long endNs = after.getValue().receiveNs();
-        boolean areSamplesValid = endNs - startNs <= LINK_SAMPLE_VALIDITY_NS
-                && !hasFault(startNs, endNs);
+        boolean areSamplesValid = endNs - startNs <= LINK_SAMPLE_VALIDITY_NS && !hasFault(startNs, endNs);
         return station -> areSamplesValid
                 && !before.getValue().lateStations().contains(station)
                 && !after.getValue().lateStations().contains(station);
     }
 
-boolean hasFault(long startNs, long endNs) {
-return faults.stream().anyMatch(fault -> fault.startNs() <= endNs && startNs <= fault.healedNs());
-}
+    boolean hasFault(long startNs, long endNs) {
+        return faults.stream().anyMatch(fault -> fault.startNs() <= endNs && startNs <= fault.healedNs());
+    }
 }

@@ -1,5 +1,6 @@
 package io.interlock.systemtests.proxy;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -185,6 +187,27 @@ class ProxyTransparencyTest extends AbstractProxyTest {
 
         assertThat(scada.received).hasSize(2 * 13);
         assertThat(scada.isStarted()).isTrue();
+    }
+
+    @Test
+    void groupInterrogationDoesNotCollideWithAPoll() throws IOException {
+        AtomicBoolean isBusy = new AtomicBoolean();
+        outstation.requestInterceptor = request -> {
+            boolean isRejected = isBusy.getAndSet(true);
+            outstation.active.sendAsdu(request.replaceFirst("06", isRejected ? REFUSED : CONFIRMED));
+            if (!isRejected) {
+                scadaProcess.schedule(MILLISECONDS.toNanos(400), () -> {
+                    outstation.active.sendAsdu(request.replaceFirst("06", TERMINATED));
+                    isBusy.set(false);
+                });
+            }
+            return true;
+        };
+        startProxy("");
+
+        for (int index = 0; index < 5; index++) {
+            assertThat(sendRequest("6401 0600 0500 000000 16")).containsExactly(CONFIRMED, TERMINATED);
+        }
     }
 
     @ParameterizedTest

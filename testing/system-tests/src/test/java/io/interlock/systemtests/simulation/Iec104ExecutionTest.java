@@ -84,33 +84,34 @@ class Iec104ExecutionTest {
     }
 
     @Test
-void outdatedEventOfAReplacedGatewayDoesNotReplaceTheLatestOne() {
-startCluster(OutstationBehavior.STATION_WIDE_CACHE);
-String replaced = getLink().activeGateway();
-cluster.group.getReplicas().forEach(replica -> cluster.world.partition(replaced, replica.getId()));
-cluster.moveDevice("A.SPARE", ControlMessages.Indication.CLOSED);
-cluster.runForMs(100);
-cluster.getGatewayProcess(replaced).pause();
-cluster.runForMs(9_000);
-cluster.moveDevice("A.SPARE", ControlMessages.Indication.OPEN);
-cluster.runForMs(1_200);
-cluster.dropStationLinks("A", getLink().activeGateway());
-cluster.runForMs(1_500);
-cluster.group.getLeader().cutPower();
-cluster.runForMs(500);
+    void outdatedEventOfAReplacedGatewayDoesNotReplaceTheLatestOne() {
+        startCluster(OutstationBehavior.STATION_WIDE_CACHE);
+        String replaced = getLink().activeGateway();
+        cluster.group.getReplicas().forEach(replica -> cluster.world.partition(replaced, replica.getId()));
+        cluster.moveDevice("A.SPARE", ControlMessages.Indication.CLOSED);
+        cluster.runForMs(100);
+        cluster.getGatewayProcess(replaced).pause();
+        cluster.runForMs(9_000);
+        cluster.moveDevice("A.SPARE", ControlMessages.Indication.OPEN);
+        cluster.runForMs(1_200);
+        cluster.dropStationLinks("A", getLink().activeGateway());
+        cluster.runForMs(1_500);
+        cluster.group.getLeader().cutPower();
+        cluster.runForMs(500);
 
-cluster.world.heal();
-cluster.getGatewayProcess(replaced).resume();
+        cluster.world.heal();
+        cluster.getGatewayProcess(replaced).resume();
 
-for (int step = 0; step < 100; step++) {
-cluster.runForMs(100);
-assertThat(cluster.log.getState().getPointStatus("A.SPARE").reading()).isNotEqualTo(Reading.CLOSED);
-}
-assertThat(cluster.log.getState().getPointStatus("A.SPARE").reading()).isEqualTo(Reading.OPEN);
-}
+        for (int step = 0; step < 100; step++) {
+            cluster.runForMs(100);
+            assertThat(cluster.log.getState().getPointStatus("A.SPARE").reading())
+                    .isNotEqualTo(Reading.CLOSED);
+        }
+        assertThat(cluster.log.getState().getPointStatus("A.SPARE").reading()).isEqualTo(Reading.OPEN);
+    }
 
-@Test
-void failsAStuckBreakerAfterItsOperatingTime() {
+    @Test
+    void failsAStuckBreakerAfterItsOperatingTime() {
         startCluster(OutstationBehavior.OPERATE_ON_SELECT);
         var unused = cluster.field.updateDevice(
                 "A.SPARE",
