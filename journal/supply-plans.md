@@ -53,9 +53,25 @@ a silent station must be released by name when it returns. `release --all` cover
 
 ## On the proof kernel
 
-On a shared 32-core machine, seeds 1 to 20 again restored 99.75%, in 0.3 to 2.0 s a plan. After the searches were bounded, four
-seeds met undecided conflicts, so the benchmark now repeats and counts those steps (22). Two larger trials fell short:
+Release 2.0.0 met undecided conflicts, so its benchmark repeated those steps and judged all seeds together (99.75%, worst seed 98.0%).
+With the faster evaluator, any refusal ends the run again, and each seed is judged alone. Each row adds to the previous one.
 
-- At 4,200 stations, seed 1 stops at a step that is refused as undecided (`DISCONNECTOR_IN_TRAVEL`), while other orders are under way.
-- On the French grid with an overlay, seed 1 takes 5.1 s and restores 77.8% of the search's upper bound. Most of the 121 groups of
-  missed loads are explained by a tag (54) or an unknown reading (58). Whether they are safely restorable was not examined.
+| Change | Seed 6 | Seed 13 | Seed 18 | French storm |
+| --- | --- | --- | --- | --- |
+| Strict benchmark | 97.96% | 98.31% | 98.74% | |
+| Open the breaker of an isolator that is refused under load | 97.96% | 98.31% | 100% | |
+| Close a selector with an uncertain voltage behind it after its busbar is live | 100% | 98.31% | 100% | 78.2% |
+| Reference: no idle plants, no equipment out of service | 100% | 98.31% | 100% | 97.9% |
+| Reference: no opening of a disconnector under voltage | 100% | 99.89% | 100% | 97.9% |
+| A load whose uncertain supply the plan cuts counts as missed | 100% | 99.89% | 100% | 97.7% |
+
+The last three rows change the measure and not the planner. The reference counted 490 French loads that are dead in the normal state, or
+that only a stopped generator or a disconnector out of service could supply; no generated grid has such loads. In seed 13, 14 loads lie
+behind a ring corner whose breaker is tagged closed, so their line disconnector would switch a transformer that the silent end may
+energize. The rules refuse that, and no override applies. Those 14 are the only change to the 20,225 loads of the 20 seeds.
+
+Still open:
+
+- The 40 French loads that stay dead are in 30 groups of at most three. Many lie beside a generator breaker with an unknown position.
+- A circuit whose breaker is tagged closed must change busbar before that busbar is energized. The planner does not look ahead.
+- In seed 23, two orders open breakers at the same time, and one must wait for the other because of a hold. The plan lacks that dependency.

@@ -32,3 +32,16 @@ which does not. One change of `ArchiveEntry.listResources` recovers them, and th
 
 Not done: a close onto a fault can trip a breaker upstream that is not in the order. Relating that trip to the order needs a topology
 search on the state thread, and stopping every order of the station would stop most orders in a storm.
+
+## Checks
+
+Release 2.0.0 applied 17,707 entries of 60 random level-2 histories of this code, with 7,764 order events. Every event had the same
+bytes, and every final snapshot was equal.
+
+Applying the entries once, on a shared machine:
+
+| Stored at level 2 | Upgrade | Completion by one movement |
+| --- | --- | --- |
+| 10,000 started orders on one device | 93 ms | 111 ms |
+| 9,000 orders that each wait for 1,000 | 66 ms | 34 ms |
+| 411 notes of a million spaces | 79 ms | |
