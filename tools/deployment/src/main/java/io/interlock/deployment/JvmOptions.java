@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 final class JvmOptions {
     /**
      * Pauses stay short because the young generation is small and its survivors, mostly log entries, are copied only
-     * twice. Huge pages save CPU time, and let the kernel close the sockets of a killed leader sooner.
+     * twice. Huge pages save CPU time, and let the kernel close the sockets of a killed leader sooner. Unloading
+     * classes and compiled code took 10 to 50 ms of each remark pause, and a service loads no class that it could unload.
      */
     private static final String COLLECTOR_OPTIONS = """
             -XX:+UseG1GC
@@ -24,6 +25,7 @@ final class JvmOptions {
             -XX:MaxGCPauseMillis=10
             -XX:GCTimeRatio=4
             -XX:+ExplicitGCInvokesConcurrent
+            -XX:-ClassUnloadingWithConcurrentMark
             -XX:+UseTransparentHugePages
             """;
 

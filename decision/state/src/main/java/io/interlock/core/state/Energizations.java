@@ -1,48 +1,57 @@
 package io.interlock.core.state;
 
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.topology.Coloring;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.topology.ComponentLabels;
 import io.interlock.core.topology.TopologyState;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 
 /** Tells from positions and voltage sensors whether a node is live, dead or neither for certain. */
 final class Energizations {
-    private final Coloring bySources;
-    private final Coloring bySourcesAndLiveSensors;
-    private final Coloring bySourcesAndDeadSensors;
+    private final ComponentLabels certain;
+    private final ComponentLabels possible;
+    private final BitSet certainWithSource = new BitSet();
+    private final BitSet certainWithLiveSensor = new BitSet();
+    private final BitSet certainWithDeadSensor = new BitSet();
+    private final BitSet possibleWithSource = new BitSet();
 
     Energizations(TopologyState topology) {
-        bySources = colorGrid(topology, null);
-        bySourcesAndLiveSensors = colorGrid(topology, Reading.LIVE);
-        bySourcesAndDeadSensors = colorGrid(topology, Reading.DEAD);
-    }
-
-    /** Colors the grid as if the sensors that read {@code liveReading} were live, and all others dead. */
-    private static Coloring colorGrid(TopologyState topology, @Nullable Reading liveReading) {
-        TopologyState copy = topology.copy();
         GridModel model = topology.getModel();
-        for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
-            copy.setReading(sensor, topology.getReading(sensor) == liveReading ? Reading.LIVE : Reading.DEAD);
+        certain = new ComponentLabels(topology, new Frame(View.CONDUCTING, Mode.CERTAIN, null));
+        possible = new ComponentLabels(topology, new Frame(View.CONDUCTING, Mode.POSSIBLE, null));
+        for (ModelDefinition.Source source : model.getDefinition().sources()) {
+            int node = model.getNodes().requireIndex(source.node());
+            certainWithSource.set(certain.getLabel(node));
+            possibleWithSource.set(possible.getLabel(node));
         }
-        return Coloring.colorGrid(copy);
+        for (int sensor = model.getSwitchCount(); sensor < model.getPoints().size(); sensor++) {
+            Reading reading = topology.getReading(sensor);
+            if (!reading.isUnknown() && !topology.isOutOfService(sensor)) {
+                (reading == Reading.LIVE ? certainWithLiveSensor : certainWithDeadSensor)
+                        .set(certain.getLabel(model.getNode1(sensor)));
+            }
+        }
     }
 
     boolean reachesSource(int node) {
-        return bySources.isEnergized(node);
+        return certainWithSource.get(certain.getLabel(node));
     }
 
     boolean mayReachSource(int node) {
-        return bySources.mayBeEnergized(node);
+        return possibleWithSource.get(possible.getLabel(node));
     }
 
     /** Returns whether {@code node} certainly reaches a source or a live sensor. */
     boolean isLive(int node) {
-        return bySourcesAndLiveSensors.isEnergized(node);
+        return reachesSource(node) || certainWithLiveSensor.get(certain.getLabel(node));
     }
 
     /** Returns whether {@code node} is not live, and either cannot reach a source or certainly reaches a dead sensor. */
     boolean isDead(int node) {
-        return !isLive(node) && (!mayReachSource(node) || bySourcesAndDeadSensors.isEnergized(node));
+        return !isLive(node) && (!mayReachSource(node) || certainWithDeadSensor.get(certain.getLabel(node)));
     }
 }

@@ -157,10 +157,13 @@ public final class RocksDbStore implements KeyValueStore {
 
     @Override
     public void write(List<Row> rows) {
+        // The memtable searches from its last insertion. The sort is stable, so the last value of a key still wins.
+        List<Row> sortedRows = new ArrayList<>(rows);
+        sortedRows.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
         runOperation(() -> {
             try (WriteBatch batch = new WriteBatch();
                     WriteOptions writeOptions = new WriteOptions()) {
-                for (Row row : rows) {
+                for (Row row : sortedRows) {
                     batch.put(row.key(), row.value());
                 }
                 database.write(writeOptions, batch);

@@ -20,6 +20,8 @@ import io.interlock.core.topology.TopologyState;
 import io.interlock.protocol.http.GridColoring;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.StationColoring;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,12 +49,15 @@ public final class GridView {
     private final List<Tag> tags;
     private final Map<String, String> sectionsByTag = new HashMap<>();
     private final Set<String> shadowStations = new HashSet<>();
-    private final Map<Integer, LastKnownValue> lastKnownByPoint = new HashMap<>();
+
+    /** Equal values share one object: a view outlives a young collection, whose pause grows with its objects. */
+    private final @Nullable LastKnownValue[] lastKnownByPoint;
+
     private final long pendingOverrideCount;
     private final long inDoubtCount;
     private final long unacknowledgedAlarmCount;
     private final int[] tripCounts;
-    private final Map<Integer, Long> tripTimesMsByDevice = new HashMap<>();
+    private final Int2LongMap tripTimesMsByDevice = new Int2LongOpenHashMap();
     private @Nullable GridSummary summary;
 
     public GridView(InterlockState state) {
@@ -64,9 +69,12 @@ public final class GridView {
         coloring = Coloring.colorGrid(topology);
         links = state.getStationLinks();
         tags = state.getTags();
-        IntStream.range(0, topology.getModel().getPoints().size())
-                .filter(point -> topology.getReading(point).isUnknown())
-                .forEach(point -> lastKnownByPoint.computeIfAbsent(point, state::findLastKnownValue));
+        lastKnownByPoint = new LastKnownValue[model.getPoints().size()];
+        Map<LastKnownValue, LastKnownValue> distinctValues = new HashMap<>();
+        for (int point = 0; point < lastKnownByPoint.length; point++) {
+            LastKnownValue value = state.findLastKnownValue(point);
+            lastKnownByPoint[point] = value == null ? null : distinctValues.computeIfAbsent(value, key -> key);
+        }
         List<Permit> permits = state.getOutstandingPermits();
         tags.stream()
                 .filter(tag -> tag.device() == null)
@@ -91,7 +99,9 @@ public final class GridView {
             OpenSwitch open = topology.getReading(device) == Reading.CLOSED ? null : state.findOpenSwitch(device);
             if (open != null && open.cause() == OpenSwitch.Cause.TRIPPED) {
                 tripCounts[model.getPointStation(device)]++;
-                tripTimesMsByDevice.put(device, open.openedAtWallTimeMs());
+                if (open.openedAtWallTimeMs() != null) {
+                    tripTimesMsByDevice.put(device, open.openedAtWallTimeMs().longValue());
+                }
             }
         }
     }
@@ -169,12 +179,13 @@ public final class GridView {
         List<String> sensorsOutOfService = new ArrayList<>();
         List<StationColoring.Trip> trips = new ArrayList<>();
         for (int point : model.getStationPoints(station)) {
-            Long tripTimeMs = tripTimesMsByDevice.get(point);
-            if (tripTimeMs != null) {
+            if (tripTimesMsByDevice.containsKey(point)) {
                 trips.add(new StationColoring.Trip(
-                        model.getPoints().getId(point), Circuits.describeCircuit(model, point), tripTimeMs));
+                        model.getPoints().getId(point),
+                        Circuits.describeCircuit(model, point),
+                        tripTimesMsByDevice.get(point)));
             }
-            lastKnown.computeIfAbsent(model.getPoints().getId(point), id -> lastKnownByPoint.get(point));
+            lastKnown.computeIfAbsent(model.getPoints().getId(point), id -> lastKnownByPoint[point]);
             readings.put(model.getPoints().getId(point), PointStatus.getPublishedReading(topology, point));
             if (!model.isSwitch(point) && topology.isOutOfService(point)) {
                 sensorsOutOfService.add(model.getPoints().getId(point));

@@ -42,6 +42,7 @@ public final class ApiServer implements AutoCloseable {
     private static final int MAX_PEM_BYTES = 1 << 20;
     private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
     private static final int IDLE_TIMEOUT_SECONDS = 300;
+    private static final int MAX_EVENT_LOOP_COUNT = 8;
     private static final int WORKER_COUNT = 6;
     private static final int WORKER_QUEUE_CAPACITY = 2048;
     private static final long SHUTDOWN_TIMEOUT_MS = 500;
@@ -51,7 +52,8 @@ public final class ApiServer implements AutoCloseable {
     private final ExecutorService workers = createWorkers();
     private final EventHub eventHub;
     private final SharedQuota connectionQuota = new SharedQuota(MAX_CONNECTIONS);
-    private final int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    private final int eventLoopCount =
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOP_COUNT);
 
     private ApiServer(ReplicaService service) {
         vertx = createVertx(eventLoopCount);
