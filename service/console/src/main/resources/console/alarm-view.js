@@ -21,6 +21,7 @@ export const ALARM_CODES = [
   "LOADS_LOST",
   "TRIP",
   "VOLTAGE_CONTRADICTS_TOPOLOGY",
+  "LINK_DEGRADED",
 ];
 
 export function isAlarmListed({ state, acknowledgedBy, clearedAtWallTimeMs }) {

@@ -19,6 +19,9 @@ public enum AlarmCode {
     TRIP(true, Alarm.Priority.MEDIUM),
     @SinceLevel(3)
     LINK_LOST(false, Alarm.Priority.MEDIUM),
+    /** A station is fresh, but one of its two gateways no longer reaches it. */
+    @SinceLevel(3)
+    LINK_DEGRADED(false, Alarm.Priority.LOW),
     @SinceLevel(3)
     GATEWAY_LOST(false, Alarm.Priority.HIGH),
     @SinceLevel(3)
@@ -47,7 +50,7 @@ public enum AlarmCode {
 
     /** Returns whether the alarm concerns the service's own links and processes instead of the grid. */
     public boolean isSystem() {
-        return this == LINK_LOST || this == GATEWAY_LOST || this == REPLICA_LOST;
+        return this == LINK_LOST || this == LINK_DEGRADED || this == GATEWAY_LOST || this == REPLICA_LOST;
     }
 
     public Alarm.Priority getPriority() {

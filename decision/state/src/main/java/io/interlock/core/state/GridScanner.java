@@ -39,6 +39,7 @@ public final class GridScanner {
     public EntryContent.@Nullable Findings scanGrid(InterlockState state) {
         contradictionDelay.startScan();
         Scan scan = new Scan(state);
+        LinkScanner.Scan linkScan = links.startScan(state, scan.alarms);
         List<StationFindings> changed = new ArrayList<>();
         for (ModelDefinition.Station station : state.getModel().getDefinition().stations()) {
             StationFindings previous = state.getSupervision().getFindings(station.id());
@@ -48,7 +49,7 @@ public final class GridScanner {
                     scan.scanHolds(previous),
                     scan.scanEarths(previous),
                     scan.scanSensors(previous),
-                    List.of());
+                    scan.hasLifeCycle ? linkScan.scanStation(previous) : List.of());
             scan.scanRemovedBreakers(station.id());
             if (!current.equals(previous)) {
                 changed.add(current);
@@ -56,7 +57,11 @@ public final class GridScanner {
         }
         List<String> settled = List.of();
         if (scan.hasLifeCycle) {
-            links.scanLinks(state, changed, scan.alarms);
+            StationFindings previous = state.getSupervision().getFindings(Alarm.NO_STATION);
+            List<String> gateways = linkScan.scanGateways(previous);
+            if (!gateways.equals(previous.gateways())) {
+                changed.add(StationFindings.ofGateways(Alarm.NO_STATION, gateways));
+            }
             settled = new SettledSwitches(state.getSupervision(), state.getTables(), state.getLogTimeMs())
                     .listSettledSwitches();
         }

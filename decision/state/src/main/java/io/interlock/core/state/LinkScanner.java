@@ -8,75 +8,113 @@ import io.interlock.core.state.log.StationFindings;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
-/** Finds the stations and gateways that are lost or have returned. */
+/**
+ * Finds the links and gateways that are lost or have returned. The gateways that were linked are replicated in
+ * {@link StationFindings}, or one that fails just before the leader would be missed.
+ */
 final class LinkScanner {
+    private static final int REDUNDANT_LINK_COUNT = 2;
+
     private final OnDelay stationDelay = new OnDelay();
+    private final OnDelay redundancyDelay = new OnDelay();
     private final OnDelay gatewayDelay = new OnDelay();
 
-    /** Adds what has changed to {@code findings} and {@code alarms}. */
-    void scanLinks(InterlockState state, List<StationFindings> findings, List<AlarmChange> alarms) {
-        stationDelay.startScan();
-        gatewayDelay.startScan();
-        Set<String> linkedGateways = new TreeSet<>();
-        for (StationLink link : state.getStationLinks()) {
-            linkedGateways.addAll(link.gateways());
-            scanStation(state, link, alarms);
-        }
-        scanGateways(state, linkedGateways, findings, alarms);
+    /** Starts a scan of {@code state}, which adds to {@code alarms}. */
+    Scan startScan(InterlockState state, List<AlarmChange> alarms) {
+        List.of(stationDelay, redundancyDelay, gatewayDelay).forEach(OnDelay::startScan);
+        return new Scan(state, alarms);
     }
 
-    private void scanStation(InterlockState state, StationLink link, List<AlarmChange> alarms) {
-        boolean isRaised = state.findAlarm(AlarmCode.LINK_LOST, link.station()) != null;
-        if (link.status() == StationLink.Status.FRESH) {
-            if (isRaised) {
-                alarms.add(AlarmChange.createWithdrawal(AlarmCode.LINK_LOST, link.station(), List.of(), List.of()));
-            }
-        } else if (link.status() != StationLink.Status.NEVER_REPORTED
-                && stationDelay.reportCondition(link.station(), state.getLogTimeMs())
-                && !isRaised) {
-            String cause = link.gateways().isEmpty()
-                    ? "No gateway reaches the station"
-                    : "The station's reports are late or missing";
-            alarms.add(AlarmChange.createRaise(
-                    AlarmCode.LINK_LOST,
+    /** Each method returns the next {@link StationFindings#gateways}. */
+    final class Scan {
+        private final InterlockState state;
+        private final List<AlarmChange> alarms;
+        private final Set<String> linkedGateways = new TreeSet<>();
+
+        private Scan(InterlockState state, List<AlarmChange> alarms) {
+            this.state = state;
+            this.alarms = alarms;
+            state.getStationLinks().forEach(link -> linkedGateways.addAll(link.gateways()));
+        }
+
+        List<String> scanStation(StationFindings previous) {
+            StationLink link = state.getStationLink(state.requireStation(previous.station()));
+            scanFreshness(link);
+            boolean isRedundant = link.gateways().size() >= REDUNDANT_LINK_COUNT;
+            withdrawGateways(
+                    AlarmCode.LINK_DEGRADED,
                     link.station(),
-                    List.of(),
-                    List.of(),
-                    cause + ", so all its readings are unknown."));
+                    gateway -> isRedundant || link.gateways().contains(gateway));
+            Set<String> current = new TreeSet<>(link.gateways());
+            for (String gateway : isRedundant ? List.<String>of() : previous.gateways()) {
+                // A lost station and a lost gateway have their own alarms.
+                if (link.status() == StationLink.Status.FRESH
+                        && !link.gateways().contains(gateway)
+                        && linkedGateways.contains(gateway)
+                        && redundancyDelay.reportCondition(link.station(), state.getLogTimeMs())) {
+                    alarms.add(AlarmChange.createRaise(
+                            AlarmCode.LINK_DEGRADED,
+                            link.station(),
+                            List.of(),
+                            List.of(gateway),
+                            "Gateway " + gateway + " no longer reaches the station, which now depends on one link."));
+                } else {
+                    current.add(gateway);
+                }
+            }
+            return List.copyOf(current);
         }
-    }
 
-    /** The known gateways are replicated, or one that fails just before the leader would be missed. */
-    private void scanGateways(
-            InterlockState state,
-            Set<String> linkedGateways,
-            List<StationFindings> findings,
-            List<AlarmChange> alarms) {
-        List<String> previous =
-                state.getSupervision().getFindings(Alarm.NO_STATION).gateways();
-        Set<String> current = new TreeSet<>(linkedGateways);
-        for (String gateway : previous) {
-            if (!linkedGateways.contains(gateway) && gatewayDelay.reportCondition(gateway, state.getLogTimeMs())) {
+        List<String> scanGateways(StationFindings previous) {
+            withdrawGateways(AlarmCode.GATEWAY_LOST, Alarm.NO_STATION, linkedGateways::contains);
+            Set<String> current = new TreeSet<>(linkedGateways);
+            for (String gateway : previous.gateways()) {
+                if (!linkedGateways.contains(gateway) && gatewayDelay.reportCondition(gateway, state.getLogTimeMs())) {
+                    alarms.add(AlarmChange.createRaise(
+                            AlarmCode.GATEWAY_LOST,
+                            Alarm.NO_STATION,
+                            List.of(),
+                            List.of(gateway),
+                            "Gateway " + gateway
+                                    + " delivers no station. Its stations depend on their other gateway."));
+                } else {
+                    current.add(gateway);
+                }
+            }
+            return List.copyOf(current);
+        }
+
+        private void scanFreshness(StationLink link) {
+            boolean isRaised = state.findAlarm(AlarmCode.LINK_LOST, link.station()) != null;
+            if (link.status() == StationLink.Status.FRESH) {
+                if (isRaised) {
+                    alarms.add(AlarmChange.createWithdrawal(AlarmCode.LINK_LOST, link.station(), List.of(), List.of()));
+                }
+            } else if (link.status() != StationLink.Status.NEVER_REPORTED
+                    && stationDelay.reportCondition(link.station(), state.getLogTimeMs())
+                    && !isRaised) {
+                String cause = link.gateways().isEmpty()
+                        ? "No gateway reaches the station"
+                        : "The station's reports are late or missing";
                 alarms.add(AlarmChange.createRaise(
-                        AlarmCode.GATEWAY_LOST,
-                        Alarm.NO_STATION,
+                        AlarmCode.LINK_LOST,
+                        link.station(),
                         List.of(),
-                        List.of(gateway),
-                        "Gateway " + gateway + " delivers no station. Its stations depend on their other gateway."));
-            } else {
-                current.add(gateway);
+                        List.of(),
+                        cause + ", so all its readings are unknown."));
             }
         }
-        Alarm alarm = state.findAlarm(AlarmCode.GATEWAY_LOST, Alarm.NO_STATION);
-        List<String> returned = alarm == null
-                ? List.of()
-                : alarm.elements().stream().filter(linkedGateways::contains).toList();
-        if (!returned.isEmpty()) {
-            alarms.add(AlarmChange.createWithdrawal(AlarmCode.GATEWAY_LOST, Alarm.NO_STATION, List.of(), returned));
-        }
-        if (!List.copyOf(current).equals(previous)) {
-            findings.add(StationFindings.ofGateways(Alarm.NO_STATION, List.copyOf(current)));
+
+        private void withdrawGateways(AlarmCode code, String station, Predicate<String> hasReturned) {
+            Alarm alarm = state.findAlarm(code, station);
+            List<String> returned = alarm == null
+                    ? List.of()
+                    : alarm.elements().stream().filter(hasReturned).toList();
+            if (!returned.isEmpty()) {
+                alarms.add(AlarmChange.createWithdrawal(code, station, List.of(), returned));
+            }
         }
     }
 }

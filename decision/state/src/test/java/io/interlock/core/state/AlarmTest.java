@@ -15,6 +15,7 @@ import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -135,6 +136,35 @@ class AlarmTest {
         assertThat(listUnacknowledgedStations()).hasSize(1);
         interlock.submitRequest("local", new Request.AcknowledgeAlarms(null, null, null, null, true));
         assertThat(listUnacknowledgedStations()).isEmpty();
+    }
+
+    @Test
+    void raisesAnAlarmForTheLossOfOneOfTwoLinks() {
+        GridScanner scanner = new GridScanner();
+        scanGrid(scanner);
+        interlock.disconnectStation("g2", "S2");
+        scanGrid(scanner);
+        interlock.advanceTime(4_000);
+        scanGrid(scanner);
+        assertThat(interlock.getState().findAlarm(AlarmCode.LINK_DEGRADED, "S2"))
+                .isNull();
+        interlock.advanceTime(1_000);
+        scanGrid(scanner);
+        assertThat(interlock.getState().getAlarms())
+                .filteredOn(alarm -> alarm.code().isSystem())
+                .extracting(Alarm::code, Alarm::station, Alarm::elements)
+                .containsExactly(tuple(AlarmCode.LINK_DEGRADED, "S2", List.of("g2")));
+
+        interlock.connectStations();
+        scanGrid(scanner);
+
+        assertThat(interlock.getState().findAlarm(AlarmCode.LINK_DEGRADED, "S2"))
+                .isNull();
+    }
+
+    private void scanGrid(GridScanner scanner) {
+        Optional.ofNullable(scanner.scanGrid(interlock.getState().copy()))
+                .ifPresent(interlock.getDecider()::decideReport);
     }
 
     @Test

@@ -10,7 +10,7 @@ import java.util.List;
  * @param deadHolds the holds whose section was dead when its state was last known
  * @param liveEarths the closed earthing switches and portable earths on a live section
  * @param contradictingSensors the sensors for which VOLTAGE_CONTRADICTS_TOPOLOGY was raised
- * @param gateways the gateways that are not lost; only the findings of {@code Alarm.NO_STATION} have any
+ * @param gateways the gateways that were linked and have no alarm; under {@code Alarm.NO_STATION}, those of any station
  */
 public record StationFindings(
         String station,

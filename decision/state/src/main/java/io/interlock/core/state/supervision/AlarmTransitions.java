@@ -64,7 +64,17 @@ record AlarmTransitions(GridModel model, Transaction transaction, Supplier<Strin
                 null,
                 List.of(),
                 Map.of());
-        return replaceSubjects(requireNonNullElse(previous, raised), raised, points, elements);
+        if (!hasLifeCycle()) {
+            return raised;
+        }
+        // The subjects of an alarm that had returned to normal stay visible, because nobody has acknowledged them.
+        Alarm base = requireNonNullElse(previous, raised);
+        Alarm remaining = previous == null || active != null ? base : removeSubjects(base, List.of(), List.of());
+        return raised.withSubjects(
+                points,
+                elements,
+                removeIds(removeIds(remaining.returnedIds(), change.points()), change.elements()),
+                addCircuits(remaining.circuits(), change, points));
     }
 
     private @Nullable Alarm reduceAlarm(Alarm active, AlarmChange change) {
@@ -79,27 +89,42 @@ record AlarmTransitions(GridModel model, Transaction transaction, Supplier<Strin
         }
         return points.equals(active.points()) && elements.equals(active.elements())
                 ? null
-                : replaceSubjects(active, active, points, elements);
+                : removeSubjects(active, points, elements);
     }
 
-    /** Returns {@code next} with {@code points} and {@code elements}. The other subjects of {@code previous} have returned. */
-    private Alarm replaceSubjects(Alarm previous, Alarm next, List<String> points, List<String> elements) {
+    /** Returns {@code alarm} with only {@code points} and {@code elements}. Its other subjects have returned to normal. */
+    private Alarm removeSubjects(Alarm alarm, List<String> points, List<String> elements) {
         if (!hasLifeCycle()) {
-            return next.withSubjects(points, elements, List.of(), Map.of());
+            return alarm.withSubjects(points, elements, List.of(), Map.of());
         }
-        List<String> earlierIds = Stream.concat(previous.returnedIds().stream(), previous.listSubjects().stream())
+        List<String> allReturned = Stream.of(
+                        alarm.returnedIds(), removeIds(alarm.points(), points), removeIds(alarm.elements(), elements))
+                .flatMap(List::stream)
                 .toList();
-        List<String> allReturned = removeIds(removeIds(earlierIds, points), elements);
-        List<String> returned = List.copyOf(
-                allReturned.subList(Math.max(0, allReturned.size() - MAX_RETURNED_IDS), allReturned.size()));
-        Map<String, String> circuits = new TreeMap<>();
-        if (next.code() == AlarmCode.TRIP || next.code() == AlarmCode.REPEATED_TRIP) {
-            Stream.concat(points.stream(), returned.stream())
-                    .forEach(id -> circuits.put(id, previous.circuits().getOrDefault(id, "")));
-            circuits.replaceAll((id, known) -> known.isEmpty() ? describeCircuit(id) : known);
-            circuits.values().removeIf(String::isEmpty);
+        int excessCount = Math.max(0, allReturned.size() - MAX_RETURNED_IDS);
+        Map<String, String> circuits = alarm.circuits();
+        if (excessCount > 0) {
+            circuits = new TreeMap<>(circuits);
+            allReturned.subList(0, excessCount).forEach(circuits::remove);
         }
-        return next.withSubjects(points, elements, returned, circuits);
+        return alarm.withSubjects(
+                points, elements, List.copyOf(allReturned.subList(excessCount, allReturned.size())), circuits);
+    }
+
+    /** Runs for each trip on the state thread, so it copies {@code circuits} only for a new breaker. */
+    private Map<String, String> addCircuits(
+            Map<String, String> circuits, AlarmChange change, List<String> listedPoints) {
+        Map<String, String> extended = circuits;
+        if (change.code() == AlarmCode.TRIP || change.code() == AlarmCode.REPEATED_TRIP) {
+            for (String id : change.points()) {
+                String circuit = circuits.containsKey(id) || !listedPoints.contains(id) ? "" : describeCircuit(id);
+                if (!circuit.isEmpty()) {
+                    extended = new TreeMap<>(extended);
+                    extended.put(id, circuit);
+                }
+            }
+        }
+        return extended;
     }
 
     private String describeCircuit(String breakerId) {
@@ -120,6 +145,9 @@ record AlarmTransitions(GridModel model, Transaction transaction, Supplier<Strin
     }
 
     private static List<String> mergeIds(List<String> ids, List<String> added) {
+        if (added.isEmpty() || (added.size() == 1 && ids.contains(added.getFirst()))) {
+            return ids;
+        }
         return Stream.concat(ids.stream(), added.stream())
                 .distinct()
                 .limit(MAX_IDS_PER_LIST)
@@ -127,6 +155,9 @@ record AlarmTransitions(GridModel model, Transaction transaction, Supplier<Strin
     }
 
     private static List<String> removeIds(List<String> ids, List<String> removed) {
+        if (ids.isEmpty() || removed.isEmpty()) {
+            return ids;
+        }
         Set<String> removedSet = new HashSet<>(removed);
         return ids.stream().filter(id -> !removedSet.contains(id)).toList();
     }
