@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.Authorization;
 import io.interlock.core.kernel.Claim;
+import io.interlock.core.kernel.CommandRequest;
 import io.interlock.core.kernel.Judgment;
 import io.interlock.core.kernel.Prover;
 import io.interlock.core.kernel.logic.Formula;
@@ -20,16 +21,12 @@ import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.ProofSearch;
 import io.interlock.core.prover.Solution;
 import io.interlock.core.topology.CommandEffect;
 import io.interlock.core.topology.Preview;
 import io.interlock.core.topology.SectionSet;
 import io.interlock.core.topology.TopologyState;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,16 +84,18 @@ public final class CommandEvaluator {
 
     /** Checks a new command without an override. */
     public Verdict checkCommand(Command command) {
-        return checkCommand(command, null, List.of());
+        return checkCommand(command, null);
     }
 
-    /**
-     * Checks a new command or a dispatch.
-     *
-     * @param permitId a permit of the same device that this decision dispatches or voids, or null
-     * @param overriddenReasons the findings that an approved override covers
-     */
-    public Verdict checkCommand(Command command, @Nullable String permitId, List<Reason> overriddenReasons) {
+    /** Checks a command without an override, and ignores the permit {@code permitId} of its device. */
+    public Verdict checkCommand(Command command, @Nullable String permitId) {
+        return checkRequest(new CommandRequest(command, permitId, Map.of(), modes));
+    }
+
+    /** Checks a new command or a dispatch. The modes of {@code request} must be this evaluator's. */
+    public Verdict checkRequest(CommandRequest request) {
+        Command command = request.command();
+        String permitId = request.permitId();
         Movement movement = Movement.of(model, command);
         ProofSearch search = new ProofSearch(
                 state.getWorkspace(), stepLimit, rule -> modes.getMode(rule, model, movement) == RuleMode.LOCKED);
@@ -104,8 +103,8 @@ public final class CommandEvaluator {
             search.enableFullPermitProofs();
         }
         Prover prover = loggedProofs == null ? search : claim -> selectProof(claim, search, loggedProofs);
-        Map<ReasonCode, IntSet> waivers = collectWaivers(overriddenReasons);
-        Judgment judgment = state.getKernel().judgeCommand(command, permitId, waivers, modes, prover);
+
+        Judgment judgment = state.getKernel().judgeCommand(request, prover);
         ReasonFactory factory = new ReasonFactory(state, movement, texts, search);
         if (judgment.deviceRefusal() != null) {
             return new Verdict(
@@ -195,34 +194,6 @@ public final class CommandEvaluator {
                 : search.findProof(claim);
     }
 
-    private Map<ReasonCode, IntSet> collectWaivers(List<Reason> overriddenReasons) {
-        Map<ReasonCode, IntSet> waivers = new EnumMap<>(ReasonCode.class);
-        for (Reason reason : overriddenReasons) {
-            waivers.computeIfAbsent(reason.code(), unused -> new IntOpenHashSet())
-                    .addAll(
-                            reason.code().getRule().namesDisconnectors()
-                                    ? findNamedDisconnector(reason)
-                                    : findNamedLoadNodes(reason));
-        }
-        return waivers;
-    }
-
-    /** The path of {@code reason} ends at its disconnector. An undecided reason has no path and names none. */
-    private IntSet findNamedDisconnector(Reason reason) {
-        return reason.path().isEmpty()
-                ? IntSet.of()
-                : IntSet.of(model.getPoints().findIndex(reason.path().getLast().id()));
-    }
-
-    private IntSet findNamedLoadNodes(Reason reason) {
-        IntSet loads = IntOpenHashSet.toSet(
-                reason.loads().stream().mapToInt(model.getLoads()::findIndex).filter(load -> load != IdIndex.ABSENT));
-        return IntOpenHashSet.toSet(loads.intStream()
-                .map(load -> model.getNodes()
-                        .findIndex(model.getDefinition().loads().get(load).node()))
-                .filter(node -> loads.containsAll(ReasonFactory.getLoads(model, reason.code(), node))));
-    }
-
     private @Nullable Reason findBlockingConflict(
             Judgment judgment, Movement movement, ProofSearch search, ReasonFactory factory) {
         Claim blocking = null;
@@ -236,7 +207,8 @@ public final class CommandEvaluator {
         }
         // An ISSUED permit blocks an opening only if the conflict holds for every value of the unknown readings.
         for (Claim claim : judgment.conflicts()) {
-            Facts current = claim.facts().withCurrentReadings();
+            Facts current = new Facts(state)
+                    .withStatus(claim.facts().replacedKey(), claim.facts().replacedStatus());
             if (!search.isUndecided(claim)
                     && (claim.rule().getRule().isDefinedOnOneWorld()
                             ? search.holdsForAllUnknowns(

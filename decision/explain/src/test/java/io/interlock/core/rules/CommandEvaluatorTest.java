@@ -119,15 +119,11 @@ class CommandEvaluatorTest {
     void rechecksAPermitWithoutItsOwnReservationAndKeepsIt() {
         scenario.addPermit(closeDevice("E"));
         Command command = toCommand(closeDevice("E"));
-        assertThat(scenario.createChecker()
-                        .checkCommand(command, "P-E", List.of())
-                        .reasons())
+        assertThat(scenario.createChecker().checkCommand(command, "P-E").reasons())
                 .isEmpty();
         assertCodes(closeDevice("E"), ReasonCode.DEVICE_RESERVED);
         scenario.setReading("Q3", Reading.CLOSED);
-        assertThat(scenario.createChecker()
-                        .checkCommand(command, "P-E", List.of())
-                        .reasons())
+        assertThat(scenario.createChecker().checkCommand(command, "P-E").reasons())
                 .extracting(Reason::code)
                 .containsExactly(ReasonCode.EARTH_NOT_ISOLATED);
     }

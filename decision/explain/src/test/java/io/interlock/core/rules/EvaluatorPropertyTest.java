@@ -122,7 +122,7 @@ class EvaluatorPropertyTest {
             return false;
         }
         Verdict verdict = scenario.createChecker()
-                .checkCommand(Scenario.toCommand(permit, testCase.getModel()), "P-" + permit.device(), List.of());
+                .checkCommand(Scenario.toCommand(permit, testCase.getModel()), "P-" + permit.device());
         scenario.getOracleState().removePermit(permit);
         assertCodesOfOracle(new Case(testCase.generator(), testCase.oracle(), permit, verdict));
         scenario.addPermit(permit, Phase.DISPATCHED);
@@ -152,7 +152,7 @@ class EvaluatorPropertyTest {
             Verdict.Approval approval = testCase.verdict().approval();
             if (approval != null) {
                 GridModel model = testCase.getModel();
-                Command command = approval.authorization().getCommand();
+                Command command = approval.authorization().getRequest().command();
                 Movement movement = Movement.of(model, command);
                 byte[] bytes = ProofCodec.encodeProofs(model, movement, approval.proofs());
                 assertThat(ProofCodec.decodeProofs(model, movement, bytes)).isEqualTo(approval.proofs());

@@ -127,14 +127,16 @@ class InferenceTest {
             Movement movement = Movement.of(model, command);
             Facts permitted = facts.withStatus(device, status | Status.of(command));
             for (int count = 0; count < 8; count++) {
-                Formula formula = random.nextBoolean() ? createFormula() : anyOf(createFormula(), createFormula());
+                Formula formula = random.nextBoolean()
+                        ? createFormula(command.isClose())
+                        : anyOf(createFormula(command.isClose()), createFormula(command.isClose()));
                 IntList activePoints = selectPoints();
                 WorldSet moved = new WorldSet(permitted)
                         .withValues(IntList.of(device), command.isClose())
                         .withValues(activePoints, true);
                 WorldSet unmoved = new WorldSet(facts).withValues(activePoints, true);
                 if (holdsIn(formula, moved) && !holdsIn(formula, unmoved)) {
-                    assertThat(holdsIn(new Gain(movement, status == 0).deriveFormula(formula), unmoved))
+                    assertThat(holdsIn(new Gain(movement).deriveFormula(formula), unmoved))
                             .as("%s", formula)
                             .isTrue();
                 }
@@ -142,7 +144,7 @@ class InferenceTest {
         });
     }
 
-    private Formula createFormula() {
+    private Formula createFormula(boolean isClose) {
         int start = selectNode();
         int features = FEATURES.get(random.nextInt(2, FEATURES.size()));
         boolean usesFirstTerminal = random.nextBoolean();
@@ -169,9 +171,8 @@ class InferenceTest {
                         node -> allOf(bay.connects(start, node), sign.apply(Frame.CONDUCTING.reaches(node, features))));
             default ->
                 new Literal(
-                        createAtom(
-                                Frame.CONDUCTING.withMode(List.of(Mode.WORLD, Mode.WORLD, Mode.CERTAIN, Mode.POSSIBLE)
-                                        .get(random.nextInt(4)))),
+                        createAtom(Frame.CONDUCTING.withMode(
+                                isClose && random.nextInt(3) == 0 ? Mode.POSSIBLE : Mode.WORLD)),
                         random.nextBoolean());
         };
     }

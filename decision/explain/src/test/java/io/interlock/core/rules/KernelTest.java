@@ -2,6 +2,7 @@ package io.interlock.core.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.kernel.CommandRequest;
 import io.interlock.core.kernel.Judgment;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Movement;
@@ -81,7 +82,9 @@ class KernelTest {
         ProofForger forger = new ProofForger(state, search, random);
         Judgment judgment = state.getKernel()
                 .judgeCommand(
-                        Scenario.toCommand(command, scenario.getModel()), null, Map.of(), scenario.getModes(), forger);
+                        new CommandRequest(
+                                Scenario.toCommand(command, scenario.getModel()), null, Map.of(), scenario.getModes()),
+                        forger);
         Set<ReasonCode> expected = scenario.getExpectedCodes(command);
         if (judgment.deviceRefusal() != null) {
             assertThat(expected).containsExactly(judgment.deviceRefusal());
@@ -319,7 +322,9 @@ class KernelTest {
     private static boolean isAuthorized(
             TopologyState state, Command command, RuleModes modes, Map<ReasonCode, IntSet> waivers) {
         return state.getKernel()
-                        .judgeCommand(command, null, waivers, modes, new ProofSearch(state.getWorkspace(), STEP_LIMIT))
+                        .judgeCommand(
+                                new CommandRequest(command, null, waivers, modes),
+                                new ProofSearch(state.getWorkspace(), STEP_LIMIT))
                         .authorization()
                 != null;
     }

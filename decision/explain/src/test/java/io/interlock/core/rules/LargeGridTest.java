@@ -5,6 +5,7 @@ import static io.interlock.oracle.TestCommand.openDevice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.kernel.CommandRequest;
 import io.interlock.core.kernel.Judgment;
 import io.interlock.core.kernel.Kernel;
 import io.interlock.core.kernel.network.Command;
@@ -101,10 +102,7 @@ class LargeGridTest {
             if (step % 10 == 0 && verdict.reasons().stream().noneMatch(Reason::undecided)) {
                 Judgment judgment = new Kernel(state)
                         .judgeCommand(
-                                command,
-                                null,
-                                Map.of(),
-                                RuleModes.DEFAULTS,
+                                new CommandRequest(command, null, Map.of(), RuleModes.DEFAULTS),
                                 new ProofSearch(state.getWorkspace(), 100_000_000));
                 assertThat(verdict.approval() == null).as("step %d", step).isEqualTo(judgment.authorization() == null);
             }

@@ -1,6 +1,5 @@
 package io.interlock.core.kernel;
 
-import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.ReasonCode;
 import java.util.Collections;
@@ -9,18 +8,19 @@ import java.util.Map;
 
 /** The kernel's consent to issue or dispatch a permit, on the state that it checked. Only the kernel creates one. */
 public final class Authorization {
-    private final Command command;
+    private final CommandRequest request;
     private final List<Claim> preemptions;
     private final Map<ReasonCode, Support> supports;
 
-    Authorization(Command command, List<Claim> preemptions, Map<ReasonCode, Support> supports) {
-        this.command = command;
+    Authorization(CommandRequest request, List<Claim> preemptions, Map<ReasonCode, Support> supports) {
+        this.request = request;
         this.preemptions = List.copyOf(preemptions);
         this.supports = Collections.unmodifiableMap(supports);
     }
 
-    public Command getCommand() {
-        return command;
+    /** The consent holds only for the modes and the override of this request. */
+    public CommandRequest getRequest() {
+        return request;
     }
 
     /** Returns the conflicts with ISSUED permits. The consent holds only if the same log entry voids those permits. */

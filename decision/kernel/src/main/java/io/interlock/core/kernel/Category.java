@@ -8,7 +8,6 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The obligations that have the same formula except for its nodes, and the same row in the table of conflicts.
@@ -30,22 +29,25 @@ record Category(
     static List<Category> listCategories(Movement movement, Phase phase, GridModel model) {
         List<Category> categories = new ArrayList<>();
         for (ReasonCode rule : ReasonCode.CHECKED_CODES) {
+            if (rule.getRule().defineViolation(movement, RuleScope.of(model)).isConstant(false)) {
+                continue;
+            }
             for (int flags = 0; flags < (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL ? 4 : 2); flags++) {
                 categories.add(
-                        new Category(rule, flags >= 2, flags % 2 == 0, phase, movement.kind(), movement.isClose()));
+                        new Category(rule, flags > 1, flags % 2 > 0, phase, movement.kind(), movement.isClose()));
             }
         }
-        categories.removeIf(category -> category.rule
-                        .getRule()
-                        .defineViolation(movement, RuleScope.of(model))
-                        .isConstant(false)
-                || (!category.isRetained && phase == Phase.ISSUED)
-                || Stream.of(
-                                category.getCondition(true, false),
-                                category.getCondition(false, false),
-                                category.getCondition(false, true))
-                        .allMatch(Condition.NEVER::equals));
-        return categories;
+        return categories.stream().filter(Category::countsForAnyCommand).toList();
+    }
+
+    private boolean countsForAnyCommand() {
+        List<Condition> row = List.of(getCondition(true, false), getCondition(false, false), getCondition(false, true));
+        return (isRetained || phase != Phase.ISSUED) && !row.stream().allMatch(Condition.NEVER::equals);
+    }
+
+    /** Returns a number that is distinct for the categories of one permit. Its lowest bit is {@code isRetained}. */
+    int getNumber() {
+        return 4 * rule.ordinal() + (isAdjacent ? 0 : 2) + (isRetained ? 1 : 0);
     }
 
     /** The two tables of conflicts in docs/permits.md. {@code isOpening} means that the command opens a load-breaking device. */

@@ -44,6 +44,10 @@ public record Claim(Kind kind, ReasonCode rule, @Nullable OutstandingCommand per
         }
     }
 
+    Claim withFormula(Kind newKind, Formula newFormula) {
+        return new Claim(newKind, rule, permit, facts, newFormula);
+    }
+
     /** For a conflict, returns whether {@code movement} voids the permit instead of being refused for it. */
     public boolean isPreemptedBy(Movement movement) {
         return movement.isOpening() && !requireNonNull(permit).isDispatched();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks {@code prover} for the proof of a claim, and checks it. */
 record ClaimChecker(Prover prover, Traversal traversal) {
     boolean isProven(Claim claim) {
-        return isProven(claim, claim.facts());
+        return claim.formula().isConstant(false) || isProven(claim, claim.facts());
     }
 
     /** Returns whether no world of {@code facts} satisfies {@code formula}, which only serves to save work. */
@@ -25,14 +25,14 @@ record ClaimChecker(Prover prover, Traversal traversal) {
     /** Returns the support of a valid proof of {@code claim}, or null. */
     @Nullable
     Support findSupport(Claim claim) {
+        if (claim.formula().isConstant(false)) {
+            return Support.EMPTY;
+        }
         Support.Recorder recorder = new Support.Recorder();
         return isProven(claim, claim.facts().withRecorder(recorder)) ? new Support(recorder) : null;
     }
 
     private boolean isProven(Claim claim, Facts facts) {
-        if (claim.formula().isConstant(false)) {
-            return true;
-        }
         List<Step> proof = prover.findProof(claim);
         if (!proof.isEmpty()
                 && proof.getFirst() instanceof Step.Selection selection

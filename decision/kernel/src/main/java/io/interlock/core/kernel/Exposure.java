@@ -19,14 +19,15 @@ import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
 import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
 import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.SwitchKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One way in which a command can endanger a permit. With its device open, the device has two separate sides in {@code view}.
- * One reaches none of {@code lacking}, and has the permit. The other reaches one of {@code supplied}, if there are any.
- * In SWITCHES_ONLY, which is the view of a bypass, the disconnector joins them.
+ * One reaches none of {@code lacking}, and has the permit. The other reaches one of {@code supplied}; or, if there are
+ * none, the device is part of a bypass, and the bypassed disconnector joins the sides.
  */
 record Exposure(View view, int lacking, int supplied, Extent extent) {
     /** What else is known about the side that lacks the features. */
@@ -49,28 +50,22 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
 
     /** Returns all ways in which a close can make a positive literal of the formula true, or null if they are not known. */
     static @Nullable List<Exposure> listForClose(Category category) {
-        Exposure voltage = new Exposure(CONDUCTING, VOLTAGE, VOLTAGE);
         // Retained readings have fewer possible paths than the current ones.
-        Extent island = category.isRetained() ? Extent.TERMINAL : Extent.ISLAND;
+        View view = category.rule() == ReasonCode.EARTH_NOT_ISOLATED ? ISOLATION : CONDUCTING;
+        Exposure island = new Exposure(view, SOURCE, EARTH, category.isRetained() ? Extent.TERMINAL : Extent.ISLAND);
+        Exposure earth = new Exposure(view, LIVE_SENSOR, EARTH);
+        Exposure voltage = new Exposure(CONDUCTING, VOLTAGE, VOLTAGE);
         Extent loaded = category.isAdjacent() ? Extent.BAY : Extent.TRAVELING;
         int element = category.isAdjacent() ? UNKNOWN_DISCONNECTOR : TRAVELING_DISCONNECTOR;
         return switch (category.rule()) {
-            case EARTH_ENERGIZED, VOLTAGE_PRESENT ->
-                List.of(voltage, new Exposure(CONDUCTING, LIVE_SENSOR, LIVE_SENSOR));
+            case EARTH_ENERGIZED -> List.of(voltage);
+            case VOLTAGE_PRESENT -> List.of(new Exposure(CONDUCTING, LIVE_SENSOR, LIVE_SENSOR));
             case UNSYNCHRONIZED_PARALLEL -> List.of(new Exposure(SYNCHRONOUS, VOLTAGE, VOLTAGE));
-            case ENERGIZE_EARTHED ->
-                List.of(
-                        voltage,
-                        new Exposure(CONDUCTING, LIVE_SENSOR, EARTH),
-                        new Exposure(CONDUCTING, SOURCE, EARTH, island),
-                        new Exposure(WITHOUT_BREAKERS, NONE, EARTH));
+            case ENERGIZE_EARTHED -> List.of(voltage, earth, island, new Exposure(WITHOUT_BREAKERS, NONE, EARTH));
             case EARTH_NOT_ISOLATED ->
                 category.kind() == SwitchKind.EARTHING_SWITCH
                         ? List.of(new Exposure(ISOLATION, VOLTAGE, INFEED))
-                        : List.of(
-                                new Exposure(ISOLATION, INFEED, INFEED),
-                                new Exposure(ISOLATION, LIVE_SENSOR, EARTH),
-                                new Exposure(ISOLATION, SOURCE, EARTH, island));
+                        : List.of(new Exposure(ISOLATION, INFEED, INFEED), earth, island);
             case DISCONNECTOR_UNDER_LOAD -> List.of(voltage, new Exposure(CONDUCTING, SOURCE | LOAD, INFEED));
             // A source can explain a live sensor behind a closed disconnector.
             case DISCONNECTOR_CHARGING ->
@@ -91,25 +86,20 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
 
     /** As {@link #listForClose}, for the negative literals. It omits the ways that the table of conflicts does not count. */
     static @Nullable List<Exposure> listForOpen(Category category) {
-        Exposure bypass = new Exposure(SWITCHES_ONLY, NONE, NONE, Extent.BOTH_SIDES);
+        Extent loaded = category.isAdjacent() ? Extent.BAY : Extent.TRAVELING;
+        boolean isOwnBypass = category.rule() != ReasonCode.DISCONNECTOR_IN_TRAVEL;
+        Exposure bypass = new Exposure(SWITCHES_ONLY, NONE, NONE, isOwnBypass ? Extent.BOTH_SIDES : loaded);
         Exposure supply = new Exposure(CONDUCTING, SOURCE, SOURCE);
         Exposure load = new Exposure(CONDUCTING, SOURCE | LOAD, VOLTAGE);
+        Exposure loop = new Exposure(CONDUCTING, SOURCE, category.isClose() ? VOLTAGE : EARTH, Extent.BOTH_SIDES);
+        Exposure zone = new Exposure(ISOLATION, SOURCE | UNHELD_LOAD, SOURCE | LOAD);
         return switch (category.rule()) {
             case EARTH_ENERGIZED, VOLTAGE_PRESENT -> List.of();
             case UNSYNCHRONIZED_PARALLEL -> List.of(new Exposure(SYNCHRONOUS, NONE, VOLTAGE, Extent.BOTH_SIDES));
             case DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING ->
                 category.isClose() ? List.of(bypass) : List.of(bypass, supply, load);
-            case DISCONNECTOR_IN_TRAVEL ->
-                category.isAdjacent()
-                        ? List.of(new Exposure(SWITCHES_ONLY, NONE, NONE, Extent.BAY))
-                        : List.of(new Exposure(SWITCHES_ONLY, NONE, NONE, Extent.TRAVELING), load);
-            case TAGGED ->
-                List.of(
-                                supply,
-                                new Exposure(
-                                        CONDUCTING, SOURCE, category.isClose() ? VOLTAGE : EARTH, Extent.BOTH_SIDES),
-                                new Exposure(ISOLATION, SOURCE | UNHELD_LOAD, SOURCE | LOAD))
-                        .subList(0, category.kind() == SwitchKind.BREAKER ? 2 : 3);
+            case DISCONNECTOR_IN_TRAVEL -> category.isAdjacent() ? List.of(bypass) : List.of(bypass, load);
+            case TAGGED -> category.kind() == SwitchKind.BREAKER ? List.of(supply, loop) : List.of(supply, loop, zone);
             default -> null;
         };
     }

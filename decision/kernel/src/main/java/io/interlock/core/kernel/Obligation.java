@@ -10,7 +10,6 @@ import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.DisconnectorInTravelRule;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleScope;
-import io.interlock.core.model.GridModel;
 import org.jspecify.annotations.Nullable;
 
 /** A rule that no later command may make an outstanding permit violate, on one kind of readings. */
@@ -23,8 +22,8 @@ final class Obligation {
     @Nullable
     Support support;
 
-    /** The number of searches for a support that have failed in a row. */
-    int failureCount;
+    /** Whether the latest search for a support failed. */
+    boolean hasFailedSearch;
 
     Obligation(OutstandingCommand permit, Movement movement, Category category) {
         this.permit = permit;
@@ -32,8 +31,11 @@ final class Obligation {
         this.category = category;
     }
 
-    Formula createFormula(GridModel model) {
-        RuleScope scope = RuleScope.of(model);
+    Claim createClaim(Claim.Kind kind, Facts facts) {
+        return new Claim(kind, category.rule(), permit, facts, createFormula(RuleScope.of(facts.getModel())));
+    }
+
+    private Formula createFormula(RuleScope scope) {
         if (category.rule() == ReasonCode.DISCONNECTOR_IN_TRAVEL) {
             return category.isAdjacent()
                     ? DisconnectorInTravelRule.loadsAdjacentDisconnector(movement, scope)

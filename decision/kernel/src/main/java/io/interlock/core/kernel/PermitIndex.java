@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -40,7 +39,7 @@ final class PermitIndex {
     private static final int MAX_RENEWALS_PER_CHECK = 3;
 
     final RuleModes modes;
-    final SupportCache cache;
+    private final SupportCache cache;
     private final NetworkState state;
     private final Int2ObjectMap<List<Obligation>> obligationsByDevice = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Set<Obligation>> watchedByBlock = new Int2ObjectOpenHashMap<>();
@@ -64,8 +63,7 @@ final class PermitIndex {
         IntSet blocks = new IntLinkedOpenHashSet();
         if (!state.replayChanges(changeCount, key -> {
             blocks.add(key / Support.BLOCK_SIZE);
-            if (obligationsByDevice.containsKey(key)
-                    || !state.getOutstanding(key).isEmpty()) {
+            if ((state.getStatus(key) & Status.PERMITS) != 0 || obligationsByDevice.containsKey(key)) {
                 devices.add(key);
             }
         })) {
@@ -102,25 +100,31 @@ final class PermitIndex {
 
     /** Returns whether {@code obligation} is proven on {@code facts}, and keeps the support for later commands. */
     boolean proveObligation(Obligation obligation, Claim.Kind kind, Facts facts, ClaimChecker checker) {
-        Category category = obligation.category;
-        Support support = checker.findSupport(
-                new Claim(kind, category.rule(), obligation.permit, facts, obligation.createFormula(state.getModel())));
-        obligation.failureCount = support == null ? obligation.failureCount + 1 : 0;
+        Support support = checker.findSupport(obligation.createClaim(kind, facts));
+        obligation.hasFailedSearch = support == null;
         if (support != null) {
-            cache.putSupport(obligation, support);
-            Support valid = cache.findSupport(obligation, obligation.selectReadings(new Facts(state)));
-            setSupport(obligation, valid == null ? obligation.support : valid);
+            cache.putSupport(obligation.permit.command(), obligation.category.getNumber(), support);
+            adoptSupport(obligation, facts);
+        }
+        return support != null;
+    }
+
+    /** Returns whether a cached support proves {@code obligation} on {@code facts}, and watches it if it holds now too. */
+    boolean adoptSupport(Obligation obligation, Facts facts) {
+        Support support = cache.findSupport(obligation, facts);
+        if (support != null && support.agreesWith(obligation.selectReadings(new Facts(state)))) {
+            setSupport(obligation, support);
         }
         return support != null;
     }
 
     /** An opening rule protects a permit only when it is LOCKED. */
     private void replaceObligations(int device, Facts current, Set<Obligation> added) {
-        for (Obligation obligation :
-                Objects.requireNonNullElse(obligationsByDevice.remove(device), List.<Obligation>of())) {
+        for (Obligation obligation : obligationsByDevice.getOrDefault(device, List.of())) {
             fileObligation(obligation, false);
             renewalQueue.remove(obligation);
         }
+        obligationsByDevice.remove(device);
         for (OutstandingCommand permit : state.getOutstanding(device)) {
             Movement movement = Movement.of(state.getModel(), permit.command());
             List<Obligation> obligations = obligationsByDevice.computeIfAbsent(device, unused -> new ArrayList<>());
@@ -129,10 +133,9 @@ final class PermitIndex {
                     unused -> Category.listCategories(movement, permit.phase(), state.getModel()))) {
                 RuleMode mode = modes.getMode(category.rule(), state.getModel(), movement);
                 Obligation obligation = new Obligation(permit, movement, category);
-                if ((mode == RuleMode.LOCKED
-                                || (mode == RuleMode.OVERRIDABLE
-                                        && !category.rule().isOpeningRule()))
-                        && !obligation.isExempt(current)) {
+                boolean isProtected =
+                        category.rule().isOpeningRule() ? mode == RuleMode.LOCKED : mode != RuleMode.DO_NOT_CHECK;
+                if (isProtected && !obligation.isExempt(current)) {
                     obligations.add(obligation);
                     added.add(obligation);
                 }
@@ -167,10 +170,8 @@ final class PermitIndex {
         for (int index : support == null ? obligation.movement.getTerminals() : support.getBlocks()) {
             if (isAdded) {
                 map.computeIfAbsent(index, unused -> new LinkedHashSet<>()).add(obligation);
-            } else if (map.containsKey(index)
-                    && map.get(index).remove(obligation)
-                    && map.get(index).isEmpty()) {
-                map.remove(index);
+            } else {
+                map.computeIfPresent(index, (unused, set) -> set.remove(obligation) && set.isEmpty() ? null : set);
             }
         }
     }

@@ -19,8 +19,6 @@ final class SupportCache {
 
     private static final int MAX_ENTRY_COUNT = 65_521;
 
-    private static final int WHOLE_RULE = 4;
-
     private final AtomicReferenceArray<@Nullable Entry> entries;
 
     private record Entry(long id, Support support) {}
@@ -31,24 +29,23 @@ final class SupportCache {
 
     /** {@code support} proves the whole {@code rule} for {@code command}, which must not be an opening. */
     void putRuleSupport(Command command, ReasonCode rule, Support support) {
-        putEntry(computeId(command, rule, WHOLE_RULE), support);
+        putSupport(command, ~rule.ordinal(), support);
     }
 
-    /** {@code support} proves {@code obligation} on some readings. */
-    void putSupport(Obligation obligation, Support support) {
-        putEntry(
-                computeId(
-                        obligation.permit.command(),
-                        obligation.category.rule(),
-                        getVariant(obligation, obligation.category.isRetained())),
-                support);
+    /** {@code support} proves the formula of the {@link Category} with {@code number} for {@code command}. */
+    void putSupport(Command command, int number, Support support) {
+        long id = computeId(command, number);
+        if (support.getKeys().size() <= MAX_SUPPORT_SIZE && !support.equals(Support.EMPTY)) {
+            entries.set(computeIndex(id), new Entry(id, support));
+        }
     }
 
-    /** Returns a support that proves {@code obligation} on {@code facts}, or null. */
+    /** Returns a support that proves {@code obligation} on {@code facts}, whichever readings it was found on, or null. */
     @Nullable
     Support findSupport(Obligation obligation, Facts facts) {
-        for (int variant : new int[] {WHOLE_RULE, getVariant(obligation, false), getVariant(obligation, true)}) {
-            long id = computeId(obligation.permit.command(), obligation.category.rule(), variant);
+        Category category = obligation.category;
+        for (int number : new int[] {~category.rule().ordinal(), category.getNumber(), category.getNumber() ^ 1}) {
+            long id = computeId(obligation.permit.command(), number);
             Entry entry = entries.get(computeIndex(id));
             if (entry != null && entry.id() == id && entry.support().agreesWith(facts)) {
                 return entry.support();
@@ -57,22 +54,11 @@ final class SupportCache {
         return null;
     }
 
-    private void putEntry(long id, Support support) {
-        if (support.getKeys().size() <= MAX_SUPPORT_SIZE) {
-            entries.set(computeIndex(id), new Entry(id, support));
-        }
-    }
-
-    private static int getVariant(Obligation obligation, boolean isRetained) {
-        return (obligation.category.isAdjacent() ? 2 : 0) + (isRetained ? 1 : 0);
-    }
-
-    private static long computeId(Command command, ReasonCode rule, int variant) {
-        return ((long) command.device() << 16)
-                | (rule.ordinal() << 8)
-                | (variant << 2)
-                | (command.isClose() ? 2 : 0)
-                | (command.synchronize() ? 1 : 0);
+    private static long computeId(Command command, int number) {
+        return ((long) command.device() << 32)
+                + 4L * number
+                + (command.isClose() ? 2 : 0)
+                + (command.synchronize() ? 1 : 0);
     }
 
     private int computeIndex(long id) {

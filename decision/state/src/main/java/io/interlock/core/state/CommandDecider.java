@@ -121,7 +121,7 @@ final class CommandDecider {
 
     private Permit issuePermit(
             Authorization authorization, User user, @Nullable RuleOverride override, @Nullable String orderId) {
-        Command command = authorization.getCommand();
+        Command command = authorization.getRequest().command();
         ModelDefinition.Switch device = model.getSwitch(command.device());
         return new Permit(
                 context.createId(IdType.PERMIT),
@@ -229,7 +229,7 @@ final class CommandDecider {
     /** Voids the permits that {@code verdict} preempts, which is the condition of the returned authorization. */
     private Authorization acceptVerdict(User user, Verdict verdict) {
         approval = requireNonNull(verdict.approval(), "the kernel has not authorized the command");
-        Command opening = approval.authorization().getCommand();
+        Command opening = approval.authorization().getRequest().command();
         Permit.Preemption cause = new Permit.Preemption(
                 user.name(), model.getPoints().getId(opening.device()), context.createId(IdType.DECISION));
         for (Verdict.Preemption preemption : verdict.preemptions()) {
@@ -301,7 +301,7 @@ final class CommandDecider {
      * lagging station therefore still accepts an emergency opening that reaches it in time.
      */
     private PermitRecord dispatchPermit(Authorization authorization, Permit permit) {
-        Command command = authorization.getCommand();
+        Command command = authorization.getRequest().command();
         StationStream stream = getStream(command);
         long deadlineBoundMs = stream.getDeadlineErrorMs(context.logTimeMs()) + Delivery.WINDOW_MS;
         long deadlineMs = requireNonNull(stream.watermark()).stationClockMs()

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Tag;
+import io.interlock.core.kernel.Authorization;
+import io.interlock.core.kernel.Claim;
+import io.interlock.core.kernel.CommandRequest;
 import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
@@ -31,6 +34,8 @@ import io.interlock.core.topology.TopologyState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the {@link CommandEvaluator} to the tables of the state: ages, tags, section versions and permits. */
@@ -41,6 +46,7 @@ public final class SafetyChecker {
     private final Supervision supervision;
     private final NetworkTables tables;
     private final GridModel model;
+    private final RuleModes modes;
     private final long logTimeMs;
     private final CommandEvaluator evaluator;
     private final @Nullable EncodedProof loggedProof;
@@ -57,6 +63,7 @@ public final class SafetyChecker {
         this.supervision = supervision;
         this.tables = tables;
         this.model = topology.getModel();
+        this.modes = modes;
         this.logTimeMs = logTimeMs;
         evaluator = new CommandEvaluator(
                 topology,
@@ -131,15 +138,37 @@ public final class SafetyChecker {
 
     EncodedProof encodeProof(Verdict.Approval approval) {
         return new EncodedProof(ProofCodec.encodeProofs(
-                model, Movement.of(model, approval.authorization().getCommand()), approval.proofs()));
+                model, Movement.of(model, approval.authorization().getRequest().command()), approval.proofs()));
     }
 
     private Verdict evaluateCommand(Command command, @Nullable String permitId, List<Reason> overriddenReasons) {
-        return (loggedProof == null
+        CommandRequest request =
+                new CommandRequest(command, permitId, OverrideScope.collectWaivers(model, overriddenReasons), modes);
+        Verdict verdict = (loggedProof == null
                         ? evaluator
                         : evaluator.withLoggedProofs(
                                 ProofCodec.decodeProofs(model, Movement.of(model, command), loggedProof.bytes())))
-                .checkCommand(command, permitId, overriddenReasons);
+                .checkRequest(request);
+        return bindToAuthorization(verdict, request);
+    }
+
+    /** The evaluator is not trusted, so the kernel's authorization says what is permitted, and which permits are voided. */
+    static Verdict bindToAuthorization(Verdict verdict, CommandRequest request) {
+        if (verdict.approval() == null) {
+            return verdict;
+        }
+        Authorization authorization = verdict.approval().authorization();
+        if (!authorization.getRequest().equals(request)) {
+            throw new IllegalStateException(
+                    "the kernel authorized " + authorization.getRequest() + ", expected " + request);
+        }
+        Map<String, Preemption> preemptions = new TreeMap<>();
+        for (Claim conflict : authorization.getPreemptions()) {
+            String permitId = requireNonNull(conflict.permit()).permitId();
+            preemptions.put(permitId, new Preemption(permitId, conflict.rule(), true));
+        }
+        verdict.preemptions().forEach(explained -> preemptions.replace(explained.permitId(), explained));
+        return new Verdict(verdict.reasons(), verdict.approval(), List.copyOf(preemptions.values()), verdict.notes());
     }
 
     private Verdict completeVerdict(Command command, Verdict verdict, List<Preemption> ownDevicePreemptions) {

@@ -54,7 +54,7 @@ public final class Grids {
     /** Does all that the evaluator does for a request: a new command, or the dispatch of {@code permitId}. */
     public static Verdict decideCommand(
             CommandEvaluator evaluator, GridModel model, Command command, @Nullable String permitId) {
-        Verdict verdict = evaluator.checkCommand(command, permitId, List.of());
+        Verdict verdict = evaluator.checkCommand(command, permitId);
         if (verdict.approval() != null) {
             var unused = List.of(
                     evaluator.explainApproval(verdict.approval()),

@@ -1,7 +1,7 @@
 package io.interlock.benchmarks.connectivity;
 
-import io.interlock.core.kernel.network.InseparableNodes;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.InseparableNodes;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 

@@ -167,8 +167,7 @@ public final class PhysicalHistory {
         if (decider == Decider.ORACLE) {
             return decideWithOracle(command);
         }
-        Verdict verdict =
-                scenario.createChecker().checkCommand(Scenario.toCommand(command, model), permitId, List.of());
+        Verdict verdict = scenario.createChecker().checkCommand(Scenario.toCommand(command, model), permitId);
         if (decider == (command.isClose() ? Decider.IGNORES_CONFLICTS_OF_CLOSES : Decider.IGNORES_CONFLICTS_OF_OPENS)) {
             return verdict.reasons().stream().allMatch(reason -> reason.code() == ReasonCode.PERMIT_CONFLICT);
         }

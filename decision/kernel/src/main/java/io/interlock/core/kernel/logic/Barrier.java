@@ -1,5 +1,7 @@
 package io.interlock.core.kernel.logic;
 
+import static io.interlock.core.kernel.network.Feature.NONE;
+
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.network.Feature;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
@@ -11,7 +13,11 @@ import java.util.List;
 
 /** What a node does not reach: any of {@code features} or {@code nodes}. So it reaches no node that certainly does. */
 public record Barrier(int features, IntSet nodes) {
-    public static final Barrier NONE = new Barrier(Feature.NONE, IntSet.of());
+    public static final Barrier NONE = new Barrier(Feature.NONE);
+
+    public Barrier(int features) {
+        this(features, IntSet.of());
+    }
 
     /** Returns what the path of {@code atom} cannot reach in those {@code worlds} that satisfy it and {@code assumptions}. */
     public static Barrier deriveFrom(Collection<Literal> assumptions, Atom atom, WorldSet worlds) {

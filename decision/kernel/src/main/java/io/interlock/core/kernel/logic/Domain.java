@@ -3,7 +3,6 @@ package io.interlock.core.kernel.logic;
 import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 
 import io.interlock.core.kernel.network.Facts;
-import io.interlock.core.kernel.network.FeatureIndex;
 import io.interlock.core.model.SwitchKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -18,24 +17,25 @@ import org.jspecify.annotations.Nullable;
 public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
     /** Returns the elements, or null if that takes more than {@code stepLimit} steps. */
     public @Nullable IntList listElements(Facts facts, Traversal traversal, long stepLimit) {
+        IntList nodes = traversal.listRegion(facts, frame, start, new Barrier(barrierFeatures), stepLimit);
+        if (nodes == null) {
+            return null;
+        }
         WorldSet worlds = new WorldSet(facts);
-        FeatureIndex featureIndex = facts.getFeatureIndex();
         IntSet elements = new IntLinkedOpenHashSet();
-        boolean isComplete = traversal.visitRegion(
-                worlds, frame, IntList.of(start), new Barrier(barrierFeatures, IntSet.of()), stepLimit, node -> {
-                    if (feature == HELD_LOAD && worlds.hasFeature(frame, node, HELD_LOAD, Truth.TRUE)) {
-                        elements.add(node);
-                    }
-                    for (int index = 0; index < featureIndex.getPointCount(node); index++) {
-                        int point = featureIndex.getPoint(node, index);
-                        if (frame.getFixedValue(point) == Truth.UNCERTAIN
-                                && worlds.givesFeature(frame, point, feature, Truth.TRUE)) {
-                            elements.add(point);
-                        }
-                    }
-                    return true;
-                });
-        return isComplete ? new IntArrayList(elements) : null;
+        nodes.forEach(node -> {
+            if (feature == HELD_LOAD && facts.hasTagFeature(node, HELD_LOAD)) {
+                elements.add(node);
+            }
+            for (int index = 0; index < facts.getFeatureIndex().getPointCount(node); index++) {
+                int point = facts.getFeatureIndex().getPoint(node, index);
+                if (frame.getFixedValue(point) == Truth.UNCERTAIN
+                        && worlds.givesFeature(frame, point, feature, Truth.TRUE)) {
+                    elements.add(point);
+                }
+            }
+        });
+        return new IntArrayList(elements);
     }
 
     /** Returns a superset of the elements, if they are traveling disconnectors. */

@@ -19,10 +19,8 @@ import java.util.function.UnaryOperator;
 /**
  * Derives, from any formula, the formula "it is true with a device moved, and false with that device unmoved". This
  * turns each rule into its conflict condition, so no rule has conflict code of its own.
- *
- * @param readsOpen whether the possible graph lacks the device while it has no permit
  */
-public record Gain(Movement movement, boolean readsOpen) {
+public record Gain(Movement movement) {
     public Formula deriveFormula(Formula formula) {
         return switch (formula) {
             case Literal literal -> deriveLiteral(literal);
@@ -62,16 +60,13 @@ public record Gain(Movement movement, boolean readsOpen) {
     /** Atoms are monotone, so a close can only make them true, and an opening only false. */
     private Formula deriveLiteral(Literal literal) {
         Atom atom = literal.atom();
-        if (literal.isPositive() != movement.isClose() || !followsDevice(atom.frame(), true)) {
-            return Formula.of(false);
+        Mode mode = atom.frame().mode();
+        if (mode != Mode.WORLD && (mode != Mode.POSSIBLE || !movement.isClose())) {
+            throw new IllegalArgumentException("in mode " + mode + ", a frame does not follow the moved device");
         }
-        Formula usesDevice = usesDevice(atom);
-        return usesDevice.isConstant(false)
-                ? usesDevice
-                : allOf(
-                        usesDevice,
-                        not(avoidsDevice(atom, atom.start())),
-                        followsDevice(atom.frame(), false) ? Formula.of(true) : not(literal));
+        return literal.isPositive() == movement.isClose()
+                ? allOf(usesDevice(atom), not(avoidsDevice(atom, atom.start())))
+                : Formula.of(false);
     }
 
     /** With the device closed, {@code atom} holds if {@link #avoidsDevice} or this formula does. */
@@ -98,14 +93,13 @@ public record Gain(Movement movement, boolean readsOpen) {
     /** Both results use the same atoms, those with the device open, so that a proof can relate them. */
     private Formula fixFormula(Formula formula, boolean isMoved) {
         return switch (formula) {
-            case Literal(Atom atom, boolean isPositive)
-            when followsDevice(atom.frame(), isMoved) -> {
+            case Literal(Atom atom, boolean isPositive) -> {
                 Formula path = isMoved == movement.isClose()
                         ? anyOf(avoidsDevice(atom, atom.start()), usesDevice(atom))
                         : avoidsDevice(atom, atom.start());
                 yield isPositive ? path : not(path);
             }
-            case Literal literal -> literal;
+
             case Deferred deferred ->
                 new Deferred(() -> fixFormula(deferred.getFormula(), isMoved), deferred.isRedundant);
             case Junction(boolean isAll, List<Formula> operands) ->
@@ -113,16 +107,6 @@ public record Gain(Movement movement, boolean readsOpen) {
             // That no other element is violated without the movement is not asked, which can only add conflicts.
             case Quantifier quantifier ->
                 isMoved ? mapBody(quantifier, body -> fixFormula(body, true)) : Formula.of(false);
-        };
-    }
-
-    /** The possible graph keeps a device that is about to open, and the certain one lacks one that is about to close. */
-    private boolean followsDevice(Frame frame, boolean isMoved) {
-        return switch (frame.mode()) {
-            case WORLD -> true;
-            case POSSIBLE -> readsOpen;
-            case CERTAIN -> isMoved && !movement.isClose();
-            default -> throw new IllegalArgumentException("mode " + frame.mode() + " is not defined on one world");
         };
     }
 }

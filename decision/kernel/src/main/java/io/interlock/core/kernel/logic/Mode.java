@@ -27,13 +27,13 @@ public enum Mode {
     UNKNOWN_SELECTED;
 
     /** For each mode and status, the statuses with the same value. A proof for both values of a world needs none. */
-    static final int[][] REQUIREMENTS = Arrays.stream(values())
-            .map(mode -> Arrays.stream(Support.createRequirements(
-                            status -> mode.getValue(status).ordinal()))
-                    .map(statuses ->
-                            mode == WORLD && (statuses & (1 << Status.UNKNOWN)) != 0 ? Support.ANY_STATUS : statuses)
-                    .toArray())
-            .toArray(int[][]::new);
+    static final int[][] REQUIREMENTS =
+            Arrays.stream(values()).map(Mode::createRequirements).toArray(int[][]::new);
+
+    private int[] createRequirements() {
+        return Support.createRequirements((status, other) ->
+                getValue(status) == getValue(other) || (this == WORLD && getValue(status) == Truth.UNCERTAIN));
+    }
 
     /** Returns a condition that follows if {@code formula} holds for every value of the unknown readings. */
     public static Formula requireForAllUnknowns(Function<Mode, Formula> formula) {

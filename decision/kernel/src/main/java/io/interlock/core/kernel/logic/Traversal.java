@@ -1,5 +1,6 @@
 package io.interlock.core.kernel.logic;
 
+import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.Adjacency;
@@ -7,6 +8,7 @@ import io.interlock.core.model.GridModel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The one graph search of the kernel. It reuses its arrays, so it is neither thread-safe nor reentrant. */
 public final class Traversal {
@@ -79,6 +81,14 @@ public final class Traversal {
             }
         }
         return true;
+    }
+
+    /** Returns the nodes that {@link #visitRegion} visits in all worlds of {@code facts}, or null at {@code stepLimit}. */
+    public @Nullable IntList listRegion(Facts facts, Frame frame, int start, Barrier barrier, long stepLimit) {
+        IntList nodes = new IntArrayList();
+        return visitRegion(new WorldSet(facts), frame, IntList.of(start), barrier, stepLimit, nodes::add)
+                ? nodes
+                : null;
     }
 
     /** Returns false if a certain edge leads to an earlier component. Only a blocked one can have been left incomplete. */

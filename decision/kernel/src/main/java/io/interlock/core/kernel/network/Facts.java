@@ -26,9 +26,10 @@ public record Facts(
         Substitution substitution,
         Support.@Nullable Recorder recorder) {
     private static final int[][] REQUIREMENTS_BY_FLAGS = IntStream.range(0, Support.STATUS_COUNT)
-            .mapToObj(flags -> Support.createRequirements(status -> (status & flags) == 0 ? 0 : 1))
+            .mapToObj(
+                    flags -> Support.createRequirements((one, other) -> ((one & flags) == 0) == ((other & flags) == 0)))
             .toArray(int[][]::new);
-    private static final int[] EXACT_REQUIREMENTS = Support.createRequirements(status -> status);
+    private static final int[] EXACT_REQUIREMENTS = Support.createRequirements(Integer::equals);
 
     /** A replacement of a whole class of readings. */
     public enum Substitution {
@@ -45,10 +46,6 @@ public record Facts(
 
     public Facts withRetainedReadings(OutstandingCommand permit) {
         return new Facts(state, permit.checkVersion(), replacedKey, replacedStatus, substitution, recorder);
-    }
-
-    public Facts withCurrentReadings() {
-        return new Facts(state).withStatus(replacedKey, replacedStatus);
     }
 
     /** Returns a view in which {@code key}, and no other, has a {@code status} that may differ from the state's. */
@@ -108,9 +105,8 @@ public record Facts(
             return IntList.of();
         }
         int switched = features & (getFeatureIndex().getModelFeatures() | ~(EARTH | REPORTED_EARTH | LIVE_SENSOR));
-        if ((switched & ~REPORTED_EARTH) != 0
-                || replacedKey >= state.getNodeKey(0)
-                || substitution == Substitution.UNKNOWN_POINTS_ACTIVE) {
+        boolean addsEarths = replacedKey >= state.getNodeKey(0) || substitution == Substitution.UNKNOWN_POINTS_ACTIVE;
+        if ((switched & ~REPORTED_EARTH) != 0 || addsEarths) {
             return null;
         } else if (switched == 0 && (features == LIVE_SENSOR || !hasAnyFlag(state.getGridKey(), EARTH))) {
             return IntList.of();

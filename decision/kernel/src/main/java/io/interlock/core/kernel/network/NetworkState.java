@@ -6,6 +6,7 @@ import static io.interlock.core.kernel.network.Feature.HOLD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.InseparableNodes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;

@@ -1,13 +1,12 @@
 package io.interlock.core.kernel.network;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntLists;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.IntSets;
+import java.util.function.BiPredicate;
 
 /**
  * What the check of a proof needed from its {@link Facts}: for some keys, a <em>requirement</em>, which has one bit for
@@ -16,13 +15,14 @@ import java.util.stream.IntStream;
 public final class Support {
     public static final int STATUS_COUNT = Integer.SIZE;
     public static final int ANY_STATUS = -1;
+    public static final Support EMPTY = new Support(new Recorder());
 
     /** Keys are numbered by station, so a support has few blocks of this many keys. */
     public static final int BLOCK_SIZE = 16;
 
-    private final IntList blocks;
-    private final int[] keys;
-    private final int[] requirements;
+    private final IntArrayList keys = new IntArrayList();
+    private final IntArrayList requirements = new IntArrayList();
+    private final IntSet blocks = new IntOpenHashSet(4);
 
     /** Collects the reads of one check. */
     public static final class Recorder {
@@ -50,43 +50,38 @@ public final class Support {
     }
 
     public Support(Recorder recorder) {
-        IntList neededKeys = new IntArrayList(recorder.keys.size());
-        IntList neededRequirements = new IntArrayList(recorder.keys.size());
-        IntSet blockSet = new IntOpenHashSet();
         for (int index = 0; index < recorder.keys.size(); index++) {
             if (recorder.requirements.getInt(index) != ANY_STATUS) {
-                neededKeys.add(recorder.keys.getInt(index));
-                neededRequirements.add(recorder.requirements.getInt(index));
-                blockSet.add(recorder.keys.getInt(index) / BLOCK_SIZE);
+                keys.add(recorder.keys.getInt(index));
+                requirements.add(recorder.requirements.getInt(index));
+                blocks.add(recorder.keys.getInt(index) / BLOCK_SIZE);
             }
         }
-        keys = neededKeys.toIntArray();
-        requirements = neededRequirements.toIntArray();
-        blocks = new IntImmutableList(blockSet);
     }
 
     /** Returns the distinct blocks of the keys. */
-    public IntList getBlocks() {
-        return blocks;
+    public IntSet getBlocks() {
+        return IntSets.unmodifiable(blocks);
     }
 
-    /** Returns, for each status, the set of statuses for which {@code function} has the same result. */
-    public static int[] createRequirements(IntUnaryOperator function) {
-        return IntStream.range(0, STATUS_COUNT)
-                .map(status -> IntStream.range(0, STATUS_COUNT)
-                        .map(other -> function.applyAsInt(other) == function.applyAsInt(status) ? 1 << other : 0)
-                        .sum())
-                .toArray();
+    /** Returns, for each status, the set of the statuses that {@code allows} in its place. */
+    public static int[] createRequirements(BiPredicate<Integer, Integer> allows) {
+        int[] result = new int[STATUS_COUNT];
+        for (int pair = 0; pair < STATUS_COUNT * STATUS_COUNT; pair++) {
+            result[pair / STATUS_COUNT] |=
+                    allows.test(pair / STATUS_COUNT, pair % STATUS_COUNT) ? 1 << (pair % STATUS_COUNT) : 0;
+        }
+        return result;
     }
 
     /** Returns the key of each requirement. */
     public IntList getKeys() {
-        return new IntImmutableList(keys);
+        return IntLists.unmodifiable(keys);
     }
 
     public boolean agreesWith(Facts facts) {
-        for (int index = 0; index < keys.length; index++) {
-            if ((requirements[index] & (1 << facts.getStatus(keys[index]))) == 0) {
+        for (int index = 0; index < keys.size(); index++) {
+            if ((requirements.getInt(index) & (1 << facts.getStatus(keys.getInt(index)))) == 0) {
                 return false;
             }
         }

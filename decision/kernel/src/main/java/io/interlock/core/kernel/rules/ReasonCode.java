@@ -56,6 +56,10 @@ public enum ReasonCode {
     public static final List<ReasonCode> RULES =
             Arrays.stream(values()).filter(ReasonCode::isRule).toList();
 
+    /** The rules that forbid reaching a state, whichever close completes it. */
+    public static final List<ReasonCode> STATE_RULES =
+            List.of(ENERGIZE_EARTHED, EARTH_NOT_ISOLATED, DISCONNECTOR_IN_TRAVEL);
+
     /** The codes that have a formula, all of which the kernel checks. */
     public static final List<ReasonCode> CHECKED_CODES =
             Arrays.stream(values()).filter(code -> code.rule != null).toList();
@@ -84,19 +88,9 @@ public enum ReasonCode {
         return requireNonNull(rule);
     }
 
-    /** Returns true for the rules that forbid reaching a state, whichever close completes it. */
-    public boolean isStateRule() {
-        return this == ENERGIZE_EARTHED || this == EARTH_NOT_ISOLATED || this == DISCONNECTOR_IN_TRAVEL;
-    }
-
-    /** Returns true for the rules that protect supply, not people or equipment. */
-    public boolean isSupplyRule() {
-        return this == LOAD_INTERRUPTION || this == NETWORK_SPLIT;
-    }
-
     /** Returns true for the rules of openings, which count only if they hold for every value of the unknown readings. */
     public boolean isOpeningRule() {
-        return isSupplyRule() || this == BYPASS_REMOVAL;
+        return this == LOAD_INTERRUPTION || this == NETWORK_SPLIT || this == BYPASS_REMOVAL;
     }
 
     public RuleMode getDefaultMode() {

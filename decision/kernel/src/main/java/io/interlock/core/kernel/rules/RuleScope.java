@@ -1,8 +1,8 @@
 package io.interlock.core.kernel.rules;
 
-import io.interlock.core.kernel.network.InseparableNodes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.InseparableNodes;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**

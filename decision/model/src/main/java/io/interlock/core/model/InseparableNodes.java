@@ -1,8 +1,5 @@
-package io.interlock.core.kernel.network;
+package io.interlock.core.model;
 
-import io.interlock.core.model.Adjacency;
-import io.interlock.core.model.EdgeKind;
-import io.interlock.core.model.GridModel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;

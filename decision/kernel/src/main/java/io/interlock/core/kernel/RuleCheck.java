@@ -1,0 +1,87 @@
+package io.interlock.core.kernel;
+
+import static io.interlock.core.kernel.logic.Formula.not;
+import static io.interlock.core.kernel.network.Facts.Substitution.LIVE_SENSORS_UNKNOWN;
+
+import io.interlock.core.kernel.Claim.Kind;
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Support;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.Rule;
+import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks the own rules of one movement.
+ *
+ * @param facts the current ones, without a permit for {@code movement}
+ * @param supports receives those of the rules that pass
+ */
+record RuleCheck(Movement movement, Facts facts, ClaimChecker checker, Map<ReasonCode, Support> supports) {
+    RuleCheck(Movement movement, Facts facts, ClaimChecker checker) {
+        this(movement, facts, checker, new EnumMap<>(ReasonCode.class));
+    }
+
+    /** A synchronizing close may wait for minutes, so a live sensor does not show that a disconnector is already loaded. */
+    List<Claim> findViolations(RuleModes modes, boolean synchronizes) {
+        List<Claim> violations = new ArrayList<>();
+        for (ReasonCode code : movement.mayOpenAnOpenDevice(facts) ? List.<ReasonCode>of() : ReasonCode.CHECKED_CODES) {
+            if (modes.getMode(code, facts.getModel(), movement) != RuleMode.DO_NOT_CHECK) {
+                Claim claim = createClaim(
+                        Kind.COMMAND_PASSES, code, synchronizes && code == ReasonCode.DISCONNECTOR_IN_TRAVEL);
+                if (supports.computeIfAbsent(code, unused -> checker.findSupport(claim)) == null) {
+                    violations.add(claim);
+                }
+            }
+        }
+        return violations;
+    }
+
+    boolean violatesLockedRule(List<Claim> violations, RuleModes modes) {
+        return violations.stream()
+                .anyMatch(claim -> modes.getMode(claim.rule(), facts.getModel(), movement) == RuleMode.LOCKED);
+    }
+
+    /** An override covers an OVERRIDABLE rule that concerns no further element and depends on no unknown reading. */
+    boolean isWaived(Claim violation, Map<ReasonCode, IntSet> waivers) {
+        Rule rule = violation.rule().getRule();
+        IntSet elements = waivers.get(violation.rule());
+        if (elements == null) {
+            return false;
+        }
+        Formula furtherElement = rule.namesLoads() || rule.namesDisconnectors()
+                ? rule.defineViolation(movement, new RuleScope(facts.getModel(), elements, IdIndex.ABSENT))
+                : Formula.of(false);
+        return checker.isProven(violation.withFormula(Kind.NO_FURTHER_ELEMENT, furtherElement))
+                && isIndependentOfUnknowns(violation);
+    }
+
+    /** An opening rule is independent of the unknown readings by its definition. */
+    boolean isIndependentOfUnknowns(Claim violation) {
+        Formula known = violation.rule().getRule().defineKnownViolation(movement, RuleScope.of(facts.getModel()));
+        return violation.rule().isOpeningRule()
+                || checker.isProven(violation.withFormula(Kind.INDEPENDENT_OF_UNKNOWNS, not(known)));
+    }
+
+    /** Returns whether the movement is proven to pass {@code rule}, whatever its mode, with live sensors taken as unknown. */
+    boolean passesWithoutSensors(ReasonCode rule) {
+        Support support = supports.get(rule);
+        return (support != null && support.agreesWith(facts.withSubstitution(LIVE_SENSORS_UNKNOWN)))
+                || checker.isProven(createClaim(Kind.PASSES_WITHOUT_SENSORS, rule, true));
+    }
+
+    private Claim createClaim(Kind kind, ReasonCode rule, boolean ignoresSensors) {
+        Formula formula = rule.getRule().defineViolation(movement, RuleScope.of(facts.getModel()));
+        return new Claim(
+                kind, rule, null, ignoresSensors ? facts.withSubstitution(LIVE_SENSORS_UNKNOWN) : facts, formula);
+    }
+}
