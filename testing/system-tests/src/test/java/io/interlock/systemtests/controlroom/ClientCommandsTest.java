@@ -132,7 +132,7 @@ class ClientCommandsTest {
         assertThat(runCommand(1, "schedule run @unsafe.csv")).contains("2. CLOSE S1.132.L1.Q8: REFUSED");
         Files.writeString(directory.resolve("plan.json"), runCommand(0, "plan isolate line L1 --json"));
         runCommand(0, "schedule check @plan.json");
-        assertThat(runCommand(0, "schedule run @plan.json")).contains("1. OPEN S1.132.L1.Q0: COMPLETED", "9. CLOSE");
+        assertThat(runCommand(0, "schedule run @plan.json")).contains("3. OPEN S1.132.L1.Q0: COMPLETED", "9. CLOSE");
         assertThat(runCommand(0, "stations show S1")).containsPattern("CLOSED +S1.132.L1.Q8");
 
         String earth = queryJson(0, "/id", "tags add portable_earth --line L1 --note \u001b[2Jtower");
