@@ -12,7 +12,7 @@ connection, and each STARTDT signaled an overflow. `STATION_WIDE_CACHE` now has 
 | Which events wait? | Those that change a listed point | All: measurement noise would tie every RTU's window to the commit latency. |
 | Which are logged? | Those still unconfirmed 300 ms later, or when w frames are unacknowledged; all stations in one entry | Each event: two entries for every movement, although nearly all are confirmed by the next poll. |
 | Without a quorum, behind a proxy? | Acknowledge once polls have confirmed the change | Always wait for t2: each movement would stop the SCADA's data for 10 s. |
-| Whose list of events counts? | With a single active connection, that of the latest STARTDT. Others only add. | Ages of events: a paused gateway reads old frames as new. |
+| Whose list of events counts? | With a single active connection, that of the gateway whose request was answered last, in log time. Others only add. | Ages of events: a paused gateway reads old frames as new. The latest STARTDT: see below. |
 
 Only the chosen options and the steps below were built.
 
@@ -24,8 +24,8 @@ Each sweep ran seeded faults on one VM of 8 cores. All failures were wrong readi
 | --- | --- | --- | --- |
 | The leader logs an event that persists for 200 ms, independently of the acknowledgement | 6,000 mixed | 2 | In the one that we traced, the leader and both gateways died within 250 ms. We had judged that gap too unlikely to close. |
 | The acknowledgement waits for the log | 3,000 with two such stations | 1 | A replaced gateway returned, and its old list overwrote a newer event. |
-| The leader orders the lists, and an active gateway never replaces an event | 2,000 of the same | 1 | A gateway that resumed from a pause started first, and then refused the newer events in its backlog. |
-| An active gateway follows the leader, except for objects that changed on its connection | FINAL | | |
+| The leader orders the lists by STARTDT, and an active gateway never replaces an event | 4,000 of the same | 2 | A gateway that resumed from a pause started first, and then refused the newer events in its backlog. A delayed report made an earlier STARTDT look like the latest. |
+| It orders them by answered requests, and an active gateway follows it, except for objects that changed on its connection | 6,000 of the same | 0 | |
 
 Reading the code showed three more gaps: a gateway that reconnected without a restart missed the events of that time; an adopted event
 took effect only at the next poll; and any earlier change on a connection, however old, made it ignore the other gateway's event.

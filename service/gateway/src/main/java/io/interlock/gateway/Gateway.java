@@ -64,6 +64,7 @@ public final class Gateway implements AutoCloseable {
                 metrics,
                 StationSetups.describeStations(outstations, iec104 == null ? null : iec104.proxy()));
         DiagnosisReporter diagnoses = new DiagnosisReporter(uplink);
+        uplink.addListener(diagnoses);
         DriverContext context = new DriverContext(
                 environment.stationLoops(),
                 uplink::getCluster,
@@ -76,8 +77,7 @@ public final class Gateway implements AutoCloseable {
         for (StationDriver driver : createDrivers(configuration, outstations, environment, uplink, diagnoses)) {
             components.add(driver.start(context));
         }
-        // A new leader must know the active connections before it judges the unconfirmed events.
-        uplink.addListener(diagnoses);
+
         uplinkLoop.execute(
                 () -> uplink.start(environment.network(), configuration.replicas(), tuning.getBatchIntervalNs()));
         components.add(() -> uplinkLoop.execute(uplink::stop));

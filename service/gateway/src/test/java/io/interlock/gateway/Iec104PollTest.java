@@ -116,7 +116,7 @@ class Iec104PollTest extends AbstractIec104Test {
         runForMs(2500);
         assertThat(station.isWindowOpen()).isFalse();
         assertThat(leader.listMessages(GatewayToReplica.UnconfirmedEventReport.class))
-                .contains(new GatewayToReplica.UnconfirmedEventReport("A", List.of(CLOSING_EVENT), true));
+                .contains(new GatewayToReplica.UnconfirmedEventReport("A", List.of(CLOSING_EVENT), true, null));
 
         leader.sendMessage(
                 new ReplicaToGateway.BatchCommitted(leader.batches.getLast().batchId()));

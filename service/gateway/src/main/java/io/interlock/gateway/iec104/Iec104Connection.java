@@ -227,6 +227,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     private void startStation(StationMonitor monitor, long nowNs) {
+        monitor.recordAnsweredRequest(requireNonNull(startRequestTimeNs));
         ChangeStream.Header header = new ChangeStream.Header(
                 monitor.getStation().getId(),
                 epoch,

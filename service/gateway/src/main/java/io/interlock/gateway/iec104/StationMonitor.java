@@ -60,6 +60,7 @@ final class StationMonitor {
     private List<String> alarmPoints = List.of();
     private @Nullable StationReadings readings;
     private boolean hasUnpolledChange;
+    private long activeAtNs;
     private @Nullable String problem;
 
     private record ObjectKey(String point, int address) {}
@@ -91,6 +92,11 @@ final class StationMonitor {
 
     void recordTransferStart(StationReadings connectionReadings) {
         readings = connectionReadings;
+    }
+
+    /** Records that the station has answered a request that was sent at {@code sendTimeNs}. */
+    void recordAnsweredRequest(long sendTimeNs) {
+        activeAtNs = sendTimeNs;
     }
 
     void recordTransferEnd() {
@@ -148,10 +154,12 @@ final class StationMonitor {
         if (mustBeLogged || isRepeated || !changes.equals(publishedEvents)) {
             publishedEvents = changes;
             isPublicationSuperseded = false;
+            boolean isOnlyReceiver = station.settings().usesSingleActiveConnection();
             reporter.reportUnconfirmedEvents(
                     station.getId(),
                     changes,
-                    mustBeLogged || (isRepeated && station.settings().usesSingleActiveConnection()));
+                    mustBeLogged || (isRepeated && isOnlyReceiver),
+                    isOnlyReceiver ? activeAtNs : null);
         }
         updateAlarm();
     }

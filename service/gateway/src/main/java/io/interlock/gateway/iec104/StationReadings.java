@@ -120,6 +120,7 @@ final class StationReadings {
             long freshAtNs = Collections.min(pollTimesNsByCommonAddress.values());
             stream.advanceWatermark(freshAtNs, toStationClockMs.applyAsLong(freshAtNs));
         }
+        monitor.recordAnsweredRequest(sendTimeNs);
         monitor.publishEvents();
         pointProblem = null;
         for (int index = 0; index < objects.size() && pointProblem == null; index++) {

@@ -21,10 +21,13 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     private final LeaderChannel leader;
     private final Map<String, String> problemsByStation = new TreeMap<>();
     private final Map<String, String> proxyProblemsByStation = new TreeMap<>();
-    private final Map<String, List<ObjectEvent>> eventsByStation = new TreeMap<>();
+    private final Map<String, StationEvents> eventsByStation = new TreeMap<>();
     private final Map<String, Consumer<ReplicaToGateway.UnconfirmedEvents>> eventListenersByStation =
             new ConcurrentHashMap<>();
     private boolean isProblemReportScheduled;
+
+    private record StationEvents(
+            List<ObjectEvent> events, @Nullable Long activeAtNs) {}
 
     public DiagnosisReporter(LeaderChannel leader) {
         this.leader = leader;
@@ -43,12 +46,14 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
         leader.getLoop().execute(() -> setProblem(proxyProblemsByStation, station, problem));
     }
 
-    public void reportUnconfirmedEvents(String station, List<ObjectEvent> events, boolean mustBeLogged) {
+    /** {@code activeAtNs} is when a single active connection sent its last answered request, and null for other stations. */
+    public void reportUnconfirmedEvents(
+            String station, List<ObjectEvent> events, boolean mustBeLogged, @Nullable Long activeAtNs) {
         leader.getLoop().execute(() -> {
-
+            StationEvents report = new StationEvents(events, activeAtNs);
             // An empty report is not repeated to a new leader, where it could erase a later one of another gateway.
-            eventsByStation.compute(station, (key, previous) -> events.isEmpty() ? null : events);
-            leader.sendToLeader(new GatewayToReplica.UnconfirmedEventReport(station, events, mustBeLogged));
+            eventsByStation.compute(station, (key, previous) -> events.isEmpty() ? null : report);
+            sendEvents(station, report, mustBeLogged);
         });
     }
 
@@ -64,8 +69,7 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
     @Override
     public void onNewLeader() {
         sendProblems();
-        eventsByStation.forEach((station, events) ->
-                leader.sendToLeader(new GatewayToReplica.UnconfirmedEventReport(station, events, true)));
+        eventsByStation.forEach((station, report) -> sendEvents(station, report, true));
     }
 
     @Override
@@ -78,6 +82,14 @@ public final class DiagnosisReporter implements LeaderChannel.Listener {
                     .getOrDefault(unconfirmed.station(), events -> {})
                     .accept(unconfirmed);
         }
+    }
+
+    private void sendEvents(String station, StationEvents report, boolean mustBeLogged) {
+        leader.sendToLeader(new GatewayToReplica.UnconfirmedEventReport(
+                station,
+                report.events(),
+                mustBeLogged,
+                report.activeAtNs() == null ? null : leader.toLogTimeMs(report.activeAtNs())));
     }
 
     private void setProblem(Map<String, String> problems, String station, @Nullable String problem) {

@@ -3,6 +3,7 @@ package io.interlock.gateway.uplink;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /** Messages to and from the current leader, for the components that keep a state of their own in step with it. */
 public interface LeaderChannel {
@@ -24,6 +25,10 @@ public interface LeaderChannel {
      * {@code key}. Call it on the event loop.
      */
     void runAfterCommit(String key, Runnable task);
+
+    /** Returns a lower bound on the log time at {@code monotonicTimeNs}, or null without a leader. Call it on the event loop. */
+    @Nullable
+    Long toLogTimeMs(long monotonicTimeNs);
 
     /** Reports a connection without data transfer as a link to {@code station}. Call it on the event loop. */
     void setStandby(String station, boolean isStandby);

@@ -149,6 +149,11 @@ public final class Uplink implements LeaderChannel {
     }
 
     @Override
+    public @Nullable Long toLogTimeMs(long monotonicTimeNs) {
+        return leader == null ? null : leader.clock.toLogTimeMs(monotonicTimeNs);
+    }
+
+    @Override
     public void setStandby(String station, boolean isStandby) {
         streams.setStandby(station, isStandby);
     }

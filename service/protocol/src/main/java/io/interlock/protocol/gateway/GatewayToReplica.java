@@ -115,10 +115,15 @@ public sealed interface GatewayToReplica {
      * All changes that {@code station} has sent as events, and that no reply has confirmed.
      *
      * @param mustBeLogged true if the commit of the next batch must include them, because the gateway then acknowledges them
+     * @param activeAtLogTimeMs for a single active connection, when it sent the last request that was answered
      */
     @SinceLevel(2)
     record UnconfirmedEventReport(
             String station,
             List<ObjectEvent> events,
-            @SinceLevel(value = 3, omittable = true) boolean mustBeLogged) implements GatewayToReplica {}
+            @SinceLevel(value = 3, omittable = true) boolean mustBeLogged,
+
+            @SinceLevel(value = 3, omittable = true) @Nullable
+            Long activeAtLogTimeMs)
+            implements GatewayToReplica {}
 }

@@ -34,7 +34,7 @@ final class ActiveGatewaySelector {
     private final Map<String, Member> membersByGateway = new TreeMap<>();
     private List<String> stations = List.of();
     private boolean isProxied;
-    private @Nullable Member latestStarted;
+
     private @Nullable Timestamp pendingStart;
 
     /** The standby at the time when the outstation ended the active connection, until it is known to have survived. */
@@ -89,10 +89,7 @@ final class ActiveGatewaySelector {
         isProxied = state.isProxied();
         Phase phase = state.phase();
         Member previous = membersByGateway.put(gateway, new Member(gateway, phase, nowNs - state.timeSinceStartNs()));
-        Member active = findActiveMember();
-        if (active != null && (latestStarted == null || active.startNs - latestStarted.startNs > 0)) {
-            latestStarted = active;
-        }
+
         if (phase.isStarted() && isAbout(suspectedEviction, gateway)) {
             countEviction(nowNs);
         }
@@ -120,11 +117,6 @@ final class ActiveGatewaySelector {
     Long startForOpening(long nowNs) {
         updateSelection(true, nowNs);
         return pendingStart == null ? null : pendingStart.timeNs();
-    }
-
-    /** Returns whether {@code gateway} sent the latest known STARTDT, even if that connection has ended since. */
-    boolean hasStartedLast(String gateway) {
-        return latestStarted != null && latestStarted.gateway.equals(gateway);
     }
 
     private void updateSelection(boolean isUrgent, long nowNs) {

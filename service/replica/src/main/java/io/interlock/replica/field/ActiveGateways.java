@@ -83,12 +83,6 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
         flushActivations();
     }
 
-    /** Returns whether {@code station} has a single active connection, and {@code gateway} may lack its latest events. */
-    boolean isReplaced(String gateway, String station) {
-        ActiveGatewaySelector selector = selectorsByStation.get(station);
-        return selector != null && !selector.hasStartedLast(gateway);
-    }
-
     /** Returns whether the term is so new that a running gateway may not have reached its leader yet. */
     boolean isAwaitingGateways() {
         return loop.getMonotonicTimeNs() - startNs < REPORT_TIMEOUT_NS;

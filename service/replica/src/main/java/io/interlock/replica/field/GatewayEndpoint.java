@@ -215,9 +215,7 @@ public final class GatewayEndpoint {
             case GatewayToReplica.LinkProblemReport report ->
                 leader.diagnoses().logProblems(session.getGatewayId(), report.problemsByStation());
             case GatewayToReplica.UnconfirmedEventReport report ->
-                leader.diagnoses()
-                        .relayUnconfirmedEvents(
-                                session, report, leader.activeGateways().isReplaced(gateway, report.station()));
+                leader.diagnoses().relayUnconfirmedEvents(session, report);
             case ReportBatch batch -> handleBatch(leader, session, batch, frameBytes);
             case GatewayToReplica.AlarmReport report -> handleAlarmReport(leader.sequencer(), session, report);
             case GatewayToReplica.SetupReport report ->

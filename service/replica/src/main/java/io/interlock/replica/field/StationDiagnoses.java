@@ -32,10 +32,18 @@ final class StationDiagnoses {
     /** The stations whose logged events may be outdated, and whether to add the missing ones too. */
     private final Map<String, Boolean> additionsByStation = new TreeMap<>();
 
+    private final Map<String, ActiveSender> sendersByStation = new TreeMap<>();
+
+    /** Stands for the source of the logged events: a connection that was active when the term started. */
+    private final ActiveSender initialSender;
+
+    private record ActiveSender(String gateway, long activeAtLogTimeMs) {}
+
     /** {@code sessions} is a live view of the connected gateways. */
     StationDiagnoses(Sequencer sequencer, Collection<GatewaySession> sessions) {
         this.sequencer = sequencer;
         this.sessions = sessions;
+        initialSender = new ActiveSender("", sequencer.getSpeculativeState().getLogTimeMs() - StationLink.MAX_AGE_MS);
         sequencer
                 .getSpeculativeState()
                 .getSupervision()
@@ -57,13 +65,13 @@ final class StationDiagnoses {
         }
     }
 
-    /** If {@code isOutdated}, the report only adds events of objects that have none. */
-    void relayUnconfirmedEvents(
-            GatewaySession sender, GatewayToReplica.UnconfirmedEventReport report, boolean isOutdated) {
+    /** An outdated report only adds events of objects that have none, and its sender is told the result. */
+    void relayUnconfirmedEvents(GatewaySession sender, GatewayToReplica.UnconfirmedEventReport report) {
         String station = report.station();
         if (sequencer.getSpeculativeState().getModel().getStations().findIndex(station) == IdIndex.ABSENT) {
             return;
         }
+        boolean isOutdated = !acceptSender(sender.getGatewayId(), report);
         Map<List<Object>, ObjectEvent> eventsByObject = new LinkedHashMap<>();
         Stream.concat(
                         isOutdated ? eventsByStation.getOrDefault(station, List.of()).stream() : Stream.empty(),
@@ -75,7 +83,9 @@ final class StationDiagnoses {
             additionsByStation.merge(station, report.mustBeLogged(), Boolean::logicalOr);
         }
         var message = new ReplicaToGateway.UnconfirmedEvents(station, events, false);
-        sessions.stream().filter(session -> !session.equals(sender)).forEach(session -> session.sendMessage(message));
+        sessions.stream()
+                .filter(session -> isOutdated || !session.equals(sender))
+                .forEach(session -> session.sendMessage(message));
     }
 
     /** Logs the events that gateways have asked for, and removes the outdated ones, in one entry. Call it before each batch. */
@@ -106,6 +116,20 @@ final class StationDiagnoses {
             eventsByStation.forEach((station, events) ->
                     session.sendMessage(new ReplicaToGateway.UnconfirmedEvents(station, events, true)));
         }
+    }
+
+    /** Returns false if the single active connection of another gateway has worked more recently than that of the report. */
+    private boolean acceptSender(String gateway, GatewayToReplica.UnconfirmedEventReport report) {
+        if (report.activeAtLogTimeMs() == null) {
+            return true;
+        }
+        ActiveSender latest = sendersByStation.getOrDefault(report.station(), initialSender);
+        boolean isAccepted =
+                latest.gateway().equals(gateway) || report.activeAtLogTimeMs() >= latest.activeAtLogTimeMs();
+        if (isAccepted) {
+            sendersByStation.put(report.station(), new ActiveSender(gateway, report.activeAtLogTimeMs()));
+        }
+        return isAccepted;
     }
 
     private List<ObjectEvent> getLoggedEvents(String station) {
