@@ -121,8 +121,9 @@ record CommandNotes(TopologyState state, Movement movement, ReasonTexts texts, P
         }
         PathFinder.Result path = state.getWorkspace().pathFinder().findPath(worlds, atom, bound, Long.MAX_VALUE);
         if (path.isFound()) {
+            Finding held = texts.describeHeldSection(state.getModel().getNodeSection(path.endNode()));
             notes.add(MessageTemplate.HOLD_WARNING.formatText(
-                    Map.of("target", texts.describeHeldSection(state.getModel().getNodeSection(path.endNode())))));
+                    Map.of("target", held.clause(), "details", held.details())));
         }
     }
 
@@ -140,7 +141,8 @@ record CommandNotes(TopologyState state, Movement movement, ReasonTexts texts, P
                 state.getOutstanding(point).stream()
                         .filter(permit -> permit.phase() == OutstandingCommand.Phase.OVERDUE && notes.size() < maxCount)
                         .forEach(permit -> notes.add(
-                                texts.formatPermit(MessageTemplate.OVERDUE_NOTE, permit, ReasonCode.PERMIT_CONFLICT)));
+                                texts.describePermit(MessageTemplate.OVERDUE_NOTE, permit, ReasonCode.PERMIT_CONFLICT)
+                                        .clause()));
             }
         }));
     }

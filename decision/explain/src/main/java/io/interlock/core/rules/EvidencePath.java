@@ -36,10 +36,13 @@ final class EvidencePath {
     /** TRUE selects the world of the violation. Without one, UNCERTAIN selects the possible graph. */
     private final Truth bound;
 
-    /** The elements of a path, the switches among them, and an operator's name for its end. */
-    record Evidence(List<PathElement> path, IntList switches, String target) {
+    /** The elements of a path, the switches among them, and the equipment at its end. */
+    record Evidence(
+            List<PathElement> path,
+            IntList switches,
+            @Nullable Reference target) {
         /** Stands in if a search was incomplete, or if the rule's text names no equipment. */
-        static final Evidence NONE = new Evidence(List.of(), IntList.of(), "equipment beyond the uncertain devices");
+        static final Evidence NONE = new Evidence(List.of(), IntList.of(), null);
     }
 
     EvidencePath(TopologyState state, Movement movement, Dependency dependency) {
@@ -58,7 +61,7 @@ final class EvidencePath {
 
     Evidence traceToDevice(View view, int device) {
         Evidence evidence = traceToNodes(view, IntList.of(model.getNode1(device), model.getNode2(device)));
-        return appendElement(evidence, describePoint(device), model.describePoint(device));
+        return appendElement(evidence, describePoint(device), Reference.ofPoint(model, device));
     }
 
     Evidence traceToNodes(View view, IntList nodes) {
@@ -131,8 +134,12 @@ final class EvidencePath {
                         evidence,
                         describePoint(point),
                         standsForSource
-                                ? "live " + model.describeSection(model.getNodeSection(node))
-                                : model.describePoint(point));
+                                ? Reference.of(
+                                        model,
+                                        "live " + model.describeSection(model.getNodeSection(node)),
+                                        model.getNodes().getId(node),
+                                        model.getNodeStation(node))
+                                : Reference.ofPoint(model, point));
             }
         }
         String earthId = state.getPortableEarths(node).getFirst();
@@ -154,10 +161,14 @@ final class EvidencePath {
         return appendElement(
                 evidence,
                 new PathElement(type, id, model.getStations().getId(station)),
-                name.contains(" " + stationName + " ") ? name : name + " at " + stationName);
+                Reference.of(
+                        model,
+                        name.contains(" " + stationName + " ") ? name : name + " at " + stationName,
+                        id,
+                        station));
     }
 
-    private static Evidence appendElement(Evidence evidence, PathElement element, String target) {
+    private static Evidence appendElement(Evidence evidence, PathElement element, Reference target) {
         List<PathElement> path = new ArrayList<>(evidence.path());
         path.add(element);
         return new Evidence(List.copyOf(path), evidence.switches(), target);
@@ -187,7 +198,7 @@ final class EvidencePath {
                 }
             }
         });
-        return new Evidence(List.copyOf(path), switches, Evidence.NONE.target());
+        return new Evidence(List.copyOf(path), switches, null);
     }
 
     private PathElement describePoint(int point) {

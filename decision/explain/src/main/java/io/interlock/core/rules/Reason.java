@@ -5,6 +5,7 @@ import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.topology.Certainty;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param dependsOnUnknown whether a value of the unknown readings could remove the violation; if so, no override applies
  * @param undecided whether a search reached its work limit, so that the refusal may be needless
  * @param remainingWaitMs for an opening, the longest time for which dispatched commands can still block it
+ * @param references the equipment that {@code message} names
  */
 public record Reason(
         ReasonCode code,
@@ -30,38 +32,29 @@ public record Reason(
         List<String> loads,
         boolean dependsOnUnknown,
         @SinceLevel(value = 2, omittable = true) boolean undecided,
-        @SinceLevel(value = 2, omittable = true) @Nullable Long remainingWaitMs) {
+        @SinceLevel(value = 2, omittable = true) @Nullable Long remainingWaitMs,
+        @SinceLevel(value = 3, omittable = true) List<Reference> references) {
 
     /** Returns a locked, certain reason without topological detail. */
     public static Reason of(ReasonCode code, String message) {
-        return new Reason(
-                code,
-                RuleMode.LOCKED,
-                Certainty.CERTAIN,
-                message,
-                List.of(),
-                List.of(),
-                null,
-                List.of(),
-                false,
-                false,
-                null);
+        return of(code, Certainty.CERTAIN, new RefusalText(message, List.of()), null);
     }
 
-    /** Returns a locked reason that names another permit, without topological detail. */
-    public static Reason ofConflict(ReasonCode code, Certainty certainty, String message, Conflict conflict) {
+    /** Returns a locked reason without topological detail. */
+    public static Reason of(ReasonCode code, Certainty certainty, RefusalText text, @Nullable Conflict conflict) {
         return new Reason(
                 code,
                 RuleMode.LOCKED,
                 certainty,
-                message,
+                text.message(),
                 List.of(),
                 List.of(),
                 conflict,
                 List.of(),
                 false,
                 false,
-                null);
+                null,
+                text.references());
     }
 
     public Reason withRemainingWait(long waitMs) {
@@ -77,7 +70,18 @@ public record Reason(
                 loads,
                 dependsOnUnknown,
                 undecided,
-                waitMs);
+                waitMs,
+                references);
+    }
+
+    /** Returns {@code reasons} with the most decisive first: locked before overridable, then certain before possible. */
+    public static List<Reason> sortByPrecedence(List<Reason> reasons) {
+        return reasons.size() < 2
+                ? List.copyOf(reasons)
+                : reasons.stream()
+                        .sorted(Comparator.comparing((Reason reason) -> reason.mode != RuleMode.LOCKED)
+                                .thenComparing(reason -> reason.certainty != Certainty.CERTAIN))
+                        .toList();
     }
 
     /** Returns whether two users may override this reason. */

@@ -28,8 +28,6 @@ import io.interlock.core.prover.PathFinder;
 import io.interlock.core.prover.ProofSearch;
 import io.interlock.core.prover.Solution;
 import io.interlock.core.rules.EvidencePath.Evidence;
-import io.interlock.core.rules.Reason.Conflict;
-import io.interlock.core.rules.Reason.UnknownDevice;
 import io.interlock.core.topology.Certainty;
 import io.interlock.core.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -38,22 +36,20 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the claims that have no proof into {@link Reason}s. */
 final class ReasonFactory {
-    private static final int MAX_UNKNOWN_DEVICES = 16;
-    private static final int MAX_CAUSES_IN_TEXT = 2;
+
     private static final int MAX_HOLD_REASON_COUNT = 8;
 
     private final TopologyState state;
     private final GridModel model;
     private final Movement movement;
     private final ReasonTexts texts;
+    private final ReasonWriter writer;
     private final ProofSearch search;
 
     ReasonFactory(TopologyState state, Movement movement, ReasonTexts texts, ProofSearch search) {
@@ -62,6 +58,7 @@ final class ReasonFactory {
         this.texts = texts;
         this.search = search;
         model = state.getModel();
+        writer = new ReasonWriter(state, movement, texts);
     }
 
     /** Returns the loads at {@code node} that count for {@code rule}. */
@@ -71,36 +68,7 @@ final class ReasonFactory {
 
     /** Explains a refusal for the device's own state. {@code ignoredPermitId} does not reserve the device. */
     Reason explainDevice(ReasonCode code, @Nullable String ignoredPermitId) {
-        int device = movement.device();
-        if (code == ReasonCode.DEVICE_RESERVED) {
-            OutstandingCommand permit = Collections.min(
-                    state.listOtherCommands(device, ignoredPermitId),
-                    Comparator.comparing(OutstandingCommand::isDispatched));
-            String finding = texts.formatPermit(MessageTemplate.DEVICE_RESERVED, permit, code);
-            return Reason.ofConflict(
-                    code,
-                    Certainty.CERTAIN,
-                    texts.formatRefusal(movement, code, "", finding),
-                    texts.createConflict(permit));
-        } else if (code == ReasonCode.POSITION_UNKNOWN) {
-            String finding = MessageTemplate.POSITION_UNKNOWN.formatText(Map.of("cause", texts.describeCause(device)));
-            return new Reason(
-                    code,
-                    RuleMode.LOCKED,
-                    Certainty.CERTAIN,
-                    texts.formatRefusal(movement, code, "", finding),
-                    List.of(),
-                    List.of(texts.createUnknownDevice(device)),
-                    null,
-                    List.of(),
-                    true,
-                    false,
-                    null);
-        }
-        return Reason.of(
-                code,
-                texts.formatRefusal(
-                        movement, code, "", MessageTemplate.valueOf(code.name()).formatText(Map.of())));
+        return writer.createDeviceReason(code, ignoredPermitId);
     }
 
     List<Reason> explainViolations(List<Claim> violations, RuleModes modes) {
@@ -119,12 +87,10 @@ final class ReasonFactory {
 
     Reason explainConflict(Claim claim, boolean holdsForAllUnknowns) {
         OutstandingCommand permit = requireNonNull(claim.permit());
-        ViolationDetail detail = new ViolationDetail(
-                texts.formatPermit(MessageTemplate.PERMIT_CONFLICT, permit, claim.rule()), Evidence.NONE, List.of());
+
         Dependency dependency = Dependency.analyzeViolation(
                 claim.formula(), search.getSolution(claim), claim.facts(), search, holdsForAllUnknowns);
-        return createReason(
-                ReasonCode.PERMIT_CONFLICT, RuleMode.LOCKED, dependency, detail, texts.createConflict(permit));
+        return writer.createConflictReason(permit, claim.rule(), dependency);
     }
 
     private Reason explainViolation(Claim claim, RuleMode mode) {
@@ -144,14 +110,13 @@ final class ReasonFactory {
         }
         Dependency dependency = analyzeDependency(claim, solution);
         EvidencePath path = new EvidencePath(state, movement, dependency);
-        return createReason(
+        return writer.createReason(
                 rule,
                 mode,
                 dependency,
                 rule.getRule().namesLoads()
                         ? describeLoads(claim, path)
-                        : ViolationDetail.describeHazard(rule, state, movement, path, texts),
-                null);
+                        : ViolationDetail.describeHazard(rule, state, movement, path, texts));
     }
 
     /** Waives the loads of one violating world after another, until the rule holds. */
@@ -192,14 +157,10 @@ final class ReasonFactory {
                         getLoads(model, rule, node).getInt(0)))
                 .findFirst()
                 .orElse(Evidence.NONE);
-        return new ViolationDetail(
-                MessageTemplate.valueOf(rule.name())
-                        .formatText(Map.of("target", ReasonTexts.appendCount(evidence.target(), loads.size() - 1))),
-                evidence,
-                loads);
+        return ViolationDetail.describeLoads(rule, evidence, loads);
     }
 
-    /** Gives a reason for each of the nearest holds that are violated in one world. */
+    /** Gives a reason for each of the nearest holds that are violated in one world; for one only, if unknown readings decide. */
     private List<Reason> explainHolds(Claim claim) {
         Solution solution = search.getSolution(claim);
         Dependency dependency = analyzeDependency(claim, solution);
@@ -208,33 +169,29 @@ final class ReasonFactory {
                 ? MessageTemplate.HOLD_EARTH_REMOVED
                 : removesIsolation ? MessageTemplate.HOLD_ISOLATION_REMOVED : MessageTemplate.HOLD_ENERGIZED;
         if (!(solution instanceof Solution.Witness witness)) {
-            return List.of(createReason(
-                    ReasonCode.TAGGED,
-                    RuleMode.LOCKED,
-                    dependency,
-                    new ViolationDetail(template, Evidence.NONE),
-                    null));
+            return List.of(writer.createReason(
+                    ReasonCode.TAGGED, RuleMode.LOCKED, dependency, new ViolationDetail(template, Evidence.NONE)));
         }
         EvidencePath path = new EvidencePath(state, movement, dependency);
-        return listViolatedHolds(witness, claim.facts())
+        return listViolatedHolds(witness, claim.facts(), dependency.dependsOnUnknown() ? 1 : MAX_HOLD_REASON_COUNT)
                 .intStream()
                 .mapToObj(node -> {
-                    String text = template.formatText(
-                            Map.of("target", texts.describeHeldSection(model.getNodeSection(node))));
+                    Finding held = texts.describeHeldSection(model.getNodeSection(node));
+                    Finding finding = new Finding(
+                            template.formatText(Map.of("target", held.clause())), held.details(), held.references());
                     Evidence evidence =
                             path.traceToNodes(removesIsolation ? View.ISOLATION : View.CONDUCTING, IntList.of(node));
-                    return createReason(
+                    return writer.createReason(
                             ReasonCode.TAGGED,
                             RuleMode.LOCKED,
                             dependency,
-                            new ViolationDetail(text, evidence, List.of()),
-                            null);
+                            new ViolationDetail(finding, evidence, List.of()));
                 })
                 .toList();
     }
 
     /** All holds on the side of the violation are violated, unless it rests on the boundary load of particular ones. */
-    private IntSet listViolatedHolds(Solution.Witness witness, Facts facts) {
+    private IntSet listViolatedHolds(Solution.Witness witness, Facts facts, int maxCount) {
         Atom atom = !witness.elements().isEmpty()
                 ? new Atom(
                         Frame.CONDUCTING.withView(View.WITHOUT_SWITCHES),
@@ -249,7 +206,7 @@ final class ReasonFactory {
                         .orElseThrow();
         WorldSet world = new WorldSet(facts).withValues(witness.activePoints(), true);
         IntSet nodes = new IntLinkedOpenHashSet();
-        for (boolean isFound = true; isFound && nodes.size() < MAX_HOLD_REASON_COUNT; ) {
+        for (boolean isFound = true; isFound && nodes.size() < maxCount; ) {
             PathFinder.Result path = state.getWorkspace()
                     .pathFinder()
                     .findPath(
@@ -289,12 +246,11 @@ final class ReasonFactory {
                                 movement.isClose() ? View.CONDUCTING : View.SWITCHES_ONLY,
                                 witness.elements().getInt(0))
                 : Evidence.NONE;
-        return createReason(
+        return writer.createReason(
                 claim.rule(),
                 mode,
                 dependency,
-                new ViolationDetail(MessageTemplate.valueOf(claim.rule().name()), evidence),
-                null);
+                new ViolationDetail(MessageTemplate.valueOf(claim.rule().name()), evidence));
     }
 
     /** The rule is defined on colors, so it depends on the uncertain points around the terminal, and has no world. */
@@ -327,60 +283,13 @@ final class ReasonFactory {
                 points,
                 points,
                 false);
-        String text = MessageTemplate.UNDEFINED_AREA.formatText(
-                Map.of("target", model.describeSection(model.getNodeSection(terminal))));
-        return createReason(claim.rule(), mode, dependency, new ViolationDetail(text, Evidence.NONE, List.of()), null);
+        Finding finding = ViolationDetail.describeTargets(
+                MessageTemplate.UNDEFINED_AREA, List.of(Reference.ofSection(model, model.getNodeSection(terminal))));
+        return writer.createReason(
+                claim.rule(), mode, dependency, new ViolationDetail(finding, Evidence.NONE, List.of()));
     }
 
     private Dependency analyzeDependency(Claim claim, Solution solution) {
         return Dependency.analyzeViolation(claim.formula(), solution, claim.facts(), search, movement.isOpening());
-    }
-
-    private Reason createReason(
-            ReasonCode code,
-            RuleMode mode,
-            Dependency dependency,
-            ViolationDetail detail,
-            @Nullable Conflict knownConflict) {
-        List<UnknownDevice> unknownDevices = new ArrayList<>();
-        List<String> causes = new ArrayList<>();
-        Conflict conflict = knownConflict;
-        if (dependency.isUndecided()) {
-            causes.add(MessageTemplate.SEARCH_INCOMPLETE.formatText(Map.of()));
-        }
-        IntSet points = new IntLinkedOpenHashSet(dependency.points());
-        points.remove(movement.device());
-        int causeCount = causes.size() + points.size();
-        for (int point : points.toIntArray()) {
-            List<OutstandingCommand> permits = state.getOutstanding(point);
-            // A live sensor is uncertain only for a synchronizing close.
-            boolean isUnknown = state.getReading(point).isUnknown() || !model.isSwitch(point);
-            if (conflict == null && !permits.isEmpty()) {
-                conflict = texts.createConflict(permits.getFirst());
-            }
-            if (isUnknown && unknownDevices.size() < MAX_UNKNOWN_DEVICES) {
-                unknownDevices.add(texts.createUnknownDevice(point));
-            }
-            if (causes.size() < MAX_CAUSES_IN_TEXT) {
-                causes.add(
-                        isUnknown
-                                ? texts.describeUnknownPoint(
-                                        point, dependency.activePoints().contains(point))
-                                : texts.formatPermit(MessageTemplate.OUTSTANDING_PERMIT, permits.getFirst(), code));
-            }
-        }
-        String causeText = ReasonTexts.joinItems(causes, causeCount - causes.size());
-        return new Reason(
-                code,
-                mode,
-                dependency.certainty(),
-                texts.formatRefusal(movement, code, causeText, detail.text()),
-                detail.evidence().path(),
-                List.copyOf(unknownDevices),
-                conflict,
-                detail.loads(),
-                dependency.dependsOnUnknown(),
-                dependency.isUndecided(),
-                null);
     }
 }

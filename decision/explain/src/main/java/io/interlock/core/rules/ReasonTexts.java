@@ -6,7 +6,6 @@ import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.Reason.Conflict;
 import io.interlock.core.rules.Reason.UnknownDevice;
 import io.interlock.core.topology.TopologyState;
@@ -18,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes commands, permits and unknown readings by their display names. */
 final class ReasonTexts {
+    private static final long MIN_AGE_IN_MINUTES_MS = 120_000;
+
     private final TopologyState state;
     private final GridModel model;
     private final ReadingAges ages;
@@ -28,57 +29,48 @@ final class ReasonTexts {
         this.ages = ages;
     }
 
-    /** Returns the sentence for {@code finding}. {@code causes} is empty if the finding is certain. */
-    String formatRefusal(Movement movement, ReasonCode code, String causes, String finding) {
-        MessageTemplate template = causes.isEmpty() ? MessageTemplate.REFUSAL : MessageTemplate.CONDITIONAL_REFUSAL;
-        return template.formatText(Map.of(
-                "command",
-                describeCommand(movement),
-                "causes",
-                causes,
-                "finding",
-                finding,
-                "remedy",
-                Remedies.getClause(code)));
-    }
-
     /** Fills a template about {@code permit}. {@code rule} is the code that the permit is involved in. */
-    String formatPermit(MessageTemplate template, OutstandingCommand permit, ReasonCode rule) {
-        return template.formatText(Map.of(
+    Finding describePermit(MessageTemplate template, OutstandingCommand permit, ReasonCode rule) {
+        Finding command = RefusalText.describeCommand(model, Movement.of(model, permit.command()));
+        String clause = template.formatText(Map.of(
                 "permit",
                 permit.permitId(),
                 "holder",
                 permit.holder(),
                 "command",
-                describeCommand(Movement.of(model, permit.command())),
-                "rule",
-                rule.name()));
+                command.clause(),
+                "hazard",
+                Hazards.getHazard(rule)));
+        return new Finding(clause, "", command.references());
     }
 
-    /** Says that an unknown {@code point} may have the state {@code active}. */
-    String describeUnknownPoint(int point, boolean active) {
+    Finding describeCondition(UncertainCause cause) {
+        if (cause.permit() != null) {
+            return describePermit(MessageTemplate.OUTSTANDING_PERMIT, cause.permit(), ReasonCode.PERMIT_CONFLICT);
+        }
+        Reference device = Reference.ofPoint(model, cause.point());
         MessageTemplate template =
-                model.isSwitch(point) ? MessageTemplate.UNKNOWN_SWITCH : MessageTemplate.UNKNOWN_SENSOR;
-        return template.formatText(Map.of(
-                "device",
-                model.describePoint(point),
-                "position",
-                active ? "closed" : "open",
-                "cause",
-                describeCause(point)));
+                model.isSwitch(cause.point()) ? MessageTemplate.UNKNOWN_SWITCH : MessageTemplate.UNKNOWN_SENSOR;
+        String position = cause.isActive() ? "closed" : "open";
+        return Finding.of(
+                template.formatText(
+                        Map.of("device", device.text(), "position", position, "cause", describeCause(cause.point()))),
+                device);
     }
 
-    String describeHeldSection(int section) {
+    Finding describeHeldSection(int section) {
         Hold hold = state.getHolds(section).getFirst();
-        return MessageTemplate.HELD_SECTION.formatText(Map.of(
-                "section",
-                model.describeSection(section),
-                "tag",
-                hold.tagId(),
-                "owners",
-                String.join(", ", hold.owners()),
-                "note",
-                hold.note()));
+        Reference held = Reference.ofSection(model, section);
+        return Finding.of(
+                        MessageTemplate.HELD_SECTION.formatText(Map.of("section", held.text(), "tag", hold.tagId())),
+                        held)
+                .withTag(hold.owners(), hold.note());
+    }
+
+    List<Reference> listReferences(IntList points) {
+        return points.intStream()
+                .mapToObj(point -> Reference.ofPoint(model, point))
+                .toList();
     }
 
     String describeCause(int point) {
@@ -93,7 +85,7 @@ final class ReasonTexts {
             case UNCONFIRMED -> "change not yet confirmed";
             case COMMAND_PENDING -> "the station is executing a command";
             case UNREACHABLE -> "station unreachable, " + age;
-            case LIVE -> "it reads live, which a synchronizing close cannot rely on";
+            case LIVE -> "a synchronizing close trusts no sensor";
             case OPEN, CLOSED, DEAD -> throw new IllegalArgumentException("point " + point + " has a known reading");
         };
     }
@@ -146,6 +138,9 @@ final class ReasonTexts {
     }
 
     private static String formatAge(long ageMs) {
+        if (ageMs >= MIN_AGE_IN_MINUTES_MS) {
+            return ageMs / 60_000 + " min";
+        }
         return ageMs / 1000 + "." + ageMs % 1000 / 100 + " s";
     }
 
@@ -162,17 +157,5 @@ final class ReasonTexts {
                 ? items
                 : MessageTemplate.FURTHER_ITEMS.formatText(
                         Map.of("items", items, "count", Integer.toString(furtherCount)));
-    }
-
-    private String describeCommand(Movement movement) {
-        if (!movement.isEarthing()) {
-            return (movement.isClose() ? MessageTemplate.CLOSE : MessageTemplate.OPEN)
-                    .formatText(Map.of("device", model.describePoint(movement.device())));
-        }
-        String section = model.describeSection(model.getNodeSection(movement.node1()));
-        return movement.device() == IdIndex.ABSENT
-                ? MessageTemplate.APPLY_PORTABLE_EARTH.formatText(Map.of("section", section))
-                : MessageTemplate.EARTH.formatText(
-                        Map.of("section", section, "device", model.describePoint(movement.device())));
     }
 }

@@ -23,11 +23,36 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** The parts of a reason that differ by rule. */
-record ViolationDetail(String text, Evidence evidence, List<String> loads) {
+record ViolationDetail(Finding finding, Evidence evidence, List<String> loads) {
     private static final int MAX_NAMED_SWITCHES = 3;
 
     ViolationDetail(MessageTemplate template, Evidence evidence) {
-        this(template.formatText(Map.of("target", evidence.target())), evidence, List.of());
+        this(template, evidence.target() == null ? List.of() : List.of(evidence.target()), evidence);
+    }
+
+    private ViolationDetail(MessageTemplate template, List<Reference> targets, Evidence evidence) {
+        this(describeTargets(template, targets), evidence, List.of());
+    }
+
+    /** Fills {@code template}, which may name no target. */
+    static Finding describeTargets(MessageTemplate template, List<Reference> targets) {
+        String names = targets.isEmpty()
+                ? "equipment beyond the uncertain devices"
+                : ReasonTexts.joinItems(targets.stream().map(Reference::text).toList(), 0);
+        String clause = template.formatText(Map.of("target", names));
+        return new Finding(clause, "", clause.contains(names) ? targets : List.of());
+    }
+
+    /** Names the load at the end of {@code evidence}, and counts all {@code loads}. */
+    static ViolationDetail describeLoads(ReasonCode rule, Evidence evidence, List<String> loads) {
+        MessageTemplate template = MessageTemplate.valueOf(rule.name());
+        Reference load = evidence.target();
+        if (load == null || loads.size() < 2) {
+            return new ViolationDetail(new ViolationDetail(template, evidence).finding(), evidence, loads);
+        }
+        String names = MessageTemplate.SEVERAL_LOADS.formatText(
+                Map.of("count", Integer.toString(loads.size()), "target", load.text()));
+        return new ViolationDetail(Finding.of(template.formatText(Map.of("target", names)), load), evidence, loads);
     }
 
     /** Describes the violation of a rule that concerns neither loads nor one hold or disconnector among several. */
@@ -63,10 +88,10 @@ record ViolationDetail(String text, Evidence evidence, List<String> loads) {
                         texts);
             case DISCONNECTOR_UNDER_LOAD ->
                 new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.INFEED))
-                        .withCause(findSeriesBreaker(model, movement, texts), texts);
+                        .withSeriesBreaker(model, movement, texts);
             case DISCONNECTOR_CHARGING ->
                 new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.VOLTAGE))
-                        .withCause(findSeriesBreaker(model, movement, texts), texts);
+                        .withSeriesBreaker(model, movement, texts);
             case ENERGIZE_EARTHED -> new ViolationDetail(template, path.traceToFeature(View.CONDUCTING, Feature.EARTH));
             case EARTH_SPREAD ->
                 new ViolationDetail(template, path.traceToFeature(View.WITHOUT_TRANSFORMERS, Feature.EARTH));
@@ -100,11 +125,13 @@ record ViolationDetail(String text, Evidence evidence, List<String> loads) {
             }
             frame = frame.withPosition(device, false);
         }
-        return new ViolationDetail(devices.isEmpty() ? withTarget : withSwitches, first).withCause(devices, texts);
+        return devices.isEmpty()
+                ? new ViolationDetail(withTarget, first)
+                : new ViolationDetail(withSwitches, texts.listReferences(devices), first);
     }
 
-    /** Returns the closed breaker at a terminal of a disconnector, if it is the only one there. */
-    private static IntList findSeriesBreaker(GridModel model, Movement movement, ReasonTexts texts) {
+    /** Names the closed breaker at a terminal of a disconnector, if it is the only one there. */
+    private ViolationDetail withSeriesBreaker(GridModel model, Movement movement, ReasonTexts texts) {
         Adjacency adjacency = model.getAdjacency();
         IntList breakers = IntArrayList.toList(movement.getTerminals()
                 .intStream()
@@ -112,17 +139,12 @@ record ViolationDetail(String text, Evidence evidence, List<String> loads) {
                 .filter(edge -> adjacency.getKind(edge) == EdgeKind.BREAKER)
                 .map(adjacency::getElement)
                 .filter(texts::readsClosed));
-        return breakers.size() == 1 ? breakers : IntList.of();
-    }
-
-    private ViolationDetail withCause(IntList closedSwitches, ReasonTexts texts) {
-        return closedSwitches.isEmpty()
-                ? this
-                : new ViolationDetail(
-                        (closedSwitches.size() == 1 ? MessageTemplate.SWITCH_CLOSED : MessageTemplate.SWITCHES_CLOSED)
-                                .formatText(
-                                        Map.of("devices", texts.describePoints(closedSwitches, 0), "finding", text)),
-                        evidence,
-                        loads);
+        if (breakers.size() != 1) {
+            return this;
+        }
+        Reference breaker = Reference.ofPoint(model, breakers.getInt(0));
+        String clause = MessageTemplate.SERIES_BREAKER.formatText(
+                Map.of("finding", finding.clause(), "target", breaker.text()));
+        return new ViolationDetail(Finding.of(clause, breaker), evidence, loads);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.kernel.network.Reading;
@@ -34,10 +35,9 @@ class CommandEvaluatorTest {
         Reason reason =
                 checker.checkCommand(toCommand(closeDevice("E"))).reasons().getFirst();
         assertThat(reason.message())
-                .isEqualTo(
-                        "Cannot earth line L17 with earthing switch E at Ashby: disconnector Q3 at Crewe may be closed"
-                                + " (no report for 3.2 s), so it is possible that no open disconnector separates the section from source G3 at Crewe;"
-                                + " try again when that uncertainty has ended.");
+                .isEqualTo("Cannot close earthing switch E at Ashby: disconnector Q3 at Crewe may be closed"
+                        + " (no report for 3.2 s), in which case no open disconnector separates it from source G3 at Crewe;"
+                        + " have that station's link restored.");
         assertThat(reason.certainty()).isEqualTo(Certainty.POSSIBLE);
         assertThat(reason.dependsOnUnknown()).isTrue();
         assertThat(reason.unknownDevices()).containsExactly(new UnknownDevice("Q3", "C", Reading.STALE, 3_240L));
@@ -78,7 +78,7 @@ class CommandEvaluatorTest {
         scenario.setReading("Q3", Reading.CLOSED);
 
         assertThat(getReasons(closeDevice("E")).getFirst().message())
-                .contains(": disconnector Q3 at Crewe is closed, so the section is not isolated;");
+                .contains(": the section is still connected through closed disconnector Q3 at Crewe;");
     }
 
     @Test
@@ -96,8 +96,38 @@ class CommandEvaluatorTest {
 
     @Test
     void insertsNamesVerbatim() {
-        assertThat(MessageTemplate.REFUSAL.formatText(Map.of("command", "{finding} $1", "finding", "%s", "remedy", "")))
-                .isEqualTo("Cannot {finding} $1: %s.");
+        assertThat(MessageTemplate.DEVICE_RESERVED.formatText(Map.of("holder", "{permit} $1", "permit", "%s")))
+                .isEqualTo("{permit} $1 holds permit %s for it");
+    }
+
+    @Test
+    void movesLongNamesOutOfTheLeadingSentence() {
+        String longClause = "the name has" + " many".repeat(40) + " words";
+        Movement movement = Movement.of(scenario.getState().getModel(), toCommand(closeDevice("E")));
+
+        RefusalText text = RefusalText.of(
+                scenario.getState().getModel(),
+                movement,
+                ReasonCode.EARTH_ENERGIZED,
+                Finding.of(longClause),
+                "isolate it");
+
+        assertThat(text.message())
+                .isEqualTo(
+                        "Cannot close earthing switch E at Ashby: this could earth a live section; isolate it. In detail, "
+                                + longClause + ".");
+    }
+
+    @Test
+    void advisesOnTheMostPersistentCause() {
+        scenario = ExampleNetworks.createTie(null).addPermit(closeDevice("B1"));
+        assertThat(getReasons(closeDevice("B2")).getFirst().message())
+                .endsWith(
+                        "after which this would join two unsynchronized networks; agree the sequence with that permit's holder.");
+
+        scenario.setReading("B1", Reading.FAULTY);
+
+        assertThat(getReasons(closeDevice("B2")).getFirst().message()).endsWith("; have its indication repaired.");
     }
 
     @Test
@@ -108,7 +138,8 @@ class CommandEvaluatorTest {
         Reason reason = getReasons(openDevice("BC")).getFirst();
         assertThat(reason.loads()).containsExactly("D1", "D2");
         assertThat(reason.message())
-                .endsWith("it would interrupt the supply to load D2 at A and 1 more; connect another supply first.");
+                .endsWith(
+                        "this would interrupt the supply to 2 loads, including load D2 at A; connect another supply first, or request an override.");
         assertThat(scenario.createChecker()
                         .previewCommand(toCommand(openDevice("BC")))
                         .loadsLost())

@@ -60,7 +60,7 @@ class LargeGridTest {
                 .addPermit(closeDevice("S2.132.L2.Q0"), Phase.DISPATCHED);
         assertThat(getReasons(openDevice(LINE_BREAKER))).singleElement().satisfies(reason -> {
             assertThat(reason.code()).isEqualTo(ReasonCode.PERMIT_CONFLICT);
-            assertThat(reason.message()).contains("UNSYNCHRONIZED_PARALLEL");
+            assertThat(reason.message()).contains("could then join two unsynchronized networks");
             assertThat(reason.undecided()).isFalse();
         });
     }

@@ -23,8 +23,11 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.rules.Finding;
+import io.interlock.core.rules.Hazards;
 import io.interlock.core.rules.PermitBasis;
 import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.Reference;
 import io.interlock.core.rules.Remedies;
 import io.interlock.core.rules.Verdict;
 import io.interlock.core.state.log.EntryContent;
@@ -40,6 +43,7 @@ import io.interlock.core.topology.Preview;
 import io.interlock.core.topology.SectionSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -236,7 +240,7 @@ final class CommandDecider {
             Permit permit = context.requirePermit(preemption.permitId());
             String effect = preemption.code() == ReasonCode.SECTION_CHANGED
                     ? "an affected section had already changed"
-                    : "this command could then violate " + preemption.code();
+                    : "this command could then " + Hazards.getHazard(preemption.code());
             preemptedPermits.add(permit.markPreempted(
                     cause,
                     "Preempted by %s, who opens %s (decision %s): %s."
@@ -260,10 +264,9 @@ final class CommandDecider {
         if (section == IdIndex.ABSENT) {
             return List.of();
         }
-        String cause = model.describeSection(section) + " changed at version "
-                + context.getTables().grid().getSectionVersion(section) + ", after the permit was checked at version "
-                + record.permit().networkVersion();
-        return List.of(checker.createReason(ReasonCode.SECTION_CHANGED, command, cause));
+        Reference changed = Reference.ofSection(model, section);
+        Finding finding = Finding.of(changed.text() + " has changed since the permit was issued", changed);
+        return List.of(checker.createReason(ReasonCode.SECTION_CHANGED, command, finding));
     }
 
     private List<Reason> checkDeliverability(Command command) {
@@ -330,23 +333,28 @@ final class CommandDecider {
     }
 
     private static Reason explainState(Permit permit) {
-        String subject = "Permit " + permit.id();
         return switch (permit.state()) {
-            case EXPIRED ->
-                Reason.of(
-                        ReasonCode.PERMIT_EXPIRED,
-                        subject + " has expired" + Remedies.getClause(ReasonCode.PERMIT_EXPIRED) + ".");
-            case CANCELLED ->
-                Reason.of(
-                        ReasonCode.PERMIT_CANCELLED,
-                        subject + " was cancelled" + Remedies.getClause(ReasonCode.PERMIT_CANCELLED) + ". "
-                                + permit.detail());
+            case EXPIRED -> explainState(permit, ReasonCode.PERMIT_EXPIRED, "has expired", "");
+            case CANCELLED -> explainState(permit, ReasonCode.PERMIT_CANCELLED, "was cancelled", permit.detail());
             case VOIDED ->
-                Reason.of(
-                        permit.preemptedBy() == null ? ReasonCode.SECTION_CHANGED : ReasonCode.PERMIT_PREEMPTED,
-                        subject + " was voided. " + permit.detail());
-            default -> Reason.of(ReasonCode.PERMIT_USED, subject + " was already used and is " + permit.state() + ".");
+                permit.preemptedBy() == null
+                        ? explainState(permit, ReasonCode.SECTION_CHANGED, "was voided", permit.detail())
+                        : explainState(
+                                permit, ReasonCode.PERMIT_PREEMPTED, "was voided by an opening", permit.detail());
+            default ->
+                explainState(
+                        permit,
+                        ReasonCode.PERMIT_USED,
+                        "was already used and is "
+                                + permit.state().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                        "");
         };
+    }
+
+    private static Reason explainState(Permit permit, ReasonCode code, String cause, String details) {
+        return Reason.of(
+                code,
+                ("Permit " + permit.id() + " " + cause + "; " + Remedies.getRemedy(code) + ". " + details).strip());
     }
 
     private PermitBasis.@Nullable Waiver findWaiver(@Nullable Permit permit) {

@@ -8,7 +8,7 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.model.Action;
+import io.interlock.core.rules.Finding;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
@@ -74,14 +74,11 @@ final class ProxyDecider {
         if (dispatch != null && dispatch.action() == command.action()) {
             long remainingSeconds = Math.ceilDiv(dispatch.expiresAtLogTimeMs() - context.logTimeMs(), 1_000);
             if (remainingSeconds > 0) {
-                String message =
-                        "Cannot %s %s: permit %s has just sent the same command, so this one counts as its retry; wait %d s, or use the console."
-                                .formatted(
-                                        command.action() == Action.OPEN ? "open" : "close",
-                                        state.getModel().describePoint(command.device()),
-                                        dispatch.permitId(),
-                                        remainingSeconds);
-                return List.of(Reason.of(ReasonCode.DEVICE_RESERVED, message));
+                Finding finding = Finding.of("permit " + dispatch.permitId()
+                        + " has just sent the same command, so this one counts as its retry");
+                String remedy = "wait " + remainingSeconds + " s, or use the console";
+                return List.of(
+                        context.createChecker().createReason(ReasonCode.DEVICE_RESERVED, command, finding, remedy));
             }
         }
         String cause = findDeliveryObstacle(
@@ -89,7 +86,8 @@ final class ProxyDecider {
                 context.getTables().stations().getStream(state.getModel().getPointStation(command.device())));
         return cause == null
                 ? List.of()
-                : List.of(context.createChecker().createReason(ReasonCode.UNDELIVERABLE, command, cause));
+                : List.of(context.createChecker()
+                        .createReason(ReasonCode.UNDELIVERABLE, command, Finding.of(cause), "send it again"));
     }
 
     private static @Nullable String findDeliveryObstacle(Request.ProxyCommand request, StationStream stream) {

@@ -20,7 +20,10 @@ import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.prover.ProofCodec;
 import io.interlock.core.rules.CommandEvaluator;
+import io.interlock.core.rules.Finding;
+import io.interlock.core.rules.Hazards;
 import io.interlock.core.rules.Reason;
+import io.interlock.core.rules.RefusalText;
 import io.interlock.core.rules.Remedies;
 import io.interlock.core.rules.Verdict;
 import io.interlock.core.rules.Verdict.Preemption;
@@ -180,7 +183,9 @@ public final class SafetyChecker {
             reasons.add(createReason(ReasonCode.ADDRESS_UNVERIFIED, command, addressDefect));
         }
         for (Tag tag : tables.tags().getDeviceTags(command.device())) {
-            reasons.add(createReason(ReasonCode.TAGGED, command, "it has the do-not-operate " + describeTag(tag)));
+            Finding finding =
+                    Finding.of("it has the do-not-operate tag " + tag.id()).withTag(tag.owners(), tag.note());
+            reasons.add(createReason(ReasonCode.TAGGED, command, finding));
         }
         verdict.reasons().forEach(reason -> reasons.add(isOpening(command) ? addRemainingWait(reason) : reason));
         List<Preemption> preemptions = new ArrayList<>(ownDevicePreemptions);
@@ -193,7 +198,7 @@ public final class SafetyChecker {
             preemptions.add(preemption);
         }
         return new Verdict(
-                List.copyOf(reasons),
+                Reason.sortByPrecedence(reasons),
                 reasons.size() == verdict.reasons().size() ? verdict.approval() : null,
                 preemptions,
                 verdict.notes());
@@ -211,12 +216,16 @@ public final class SafetyChecker {
 
     /** Format level 1 has no entry that voids another permit. */
     private Reason explainUnpreemptiblePermit(Command opening, Permit permit, ReasonCode rule) {
-        String cause = "permit %s of %s could then violate %s, and cannot be preempted until the upgrade is complete"
-                .formatted(permit.id(), permit.holder(), rule);
-        return Reason.ofConflict(
+        String cause = "permit %s of %s could then %s, and cannot be preempted during the upgrade"
+                .formatted(permit.id(), permit.holder(), Hazards.getHazard(rule));
+        return Reason.of(
                 ReasonCode.PERMIT_CONFLICT,
                 Certainty.POSSIBLE,
-                formatRefusal(ReasonCode.PERMIT_CONFLICT, opening, cause),
+                formatRefusal(
+                        ReasonCode.PERMIT_CONFLICT,
+                        opening,
+                        Finding.of(cause),
+                        Remedies.getRemedy(ReasonCode.PERMIT_CONFLICT)),
                 new Reason.Conflict(permit.id(), permit.holder(), permit.device()));
     }
 
@@ -229,15 +238,18 @@ public final class SafetyChecker {
     }
 
     Reason createReason(ReasonCode code, Command command, String cause) {
-        return Reason.of(code, formatRefusal(code, command, cause));
+        return createReason(code, command, Finding.of(cause));
     }
 
-    private String formatRefusal(ReasonCode code, Command command, String cause) {
-        return "Cannot " + (command.isClose() ? "close " : "open ") + model.describePoint(command.device()) + ": "
-                + cause + Remedies.getClause(code) + ".";
+    Reason createReason(ReasonCode code, Command command, Finding finding) {
+        return createReason(code, command, finding, Remedies.getRemedy(code));
     }
 
-    private static String describeTag(Tag tag) {
-        return "tag " + tag.id() + " of " + String.join(", ", tag.owners()) + " (" + tag.note() + ")";
+    Reason createReason(ReasonCode code, Command command, Finding finding, String remedy) {
+        return Reason.of(code, Certainty.CERTAIN, formatRefusal(code, command, finding, remedy), null);
+    }
+
+    private RefusalText formatRefusal(ReasonCode code, Command command, Finding finding, String remedy) {
+        return RefusalText.of(model, Movement.of(model, command), code, finding, remedy);
     }
 }

@@ -7,6 +7,7 @@ import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition.Branch;
+import io.interlock.protocol.http.ElementIds;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.SearchHit.Kind;
 import java.util.Comparator;
@@ -38,6 +39,14 @@ public final class ModelSearch {
                 .sorted(Comparator.comparing(
                         hit -> !hit.name().equalsIgnoreCase(query) && !hit.id().equalsIgnoreCase(query)))
                 .limit(MAX_HITS)
+                .toList();
+    }
+
+    /** Returns the selected elements in model order. An id of an earlier model has none. */
+    public static List<SearchHit> findElements(GridModel model, ElementIds selection) {
+        Set<String> ids = Set.copyOf(selection.ids());
+        return listElements(model, selection.kind())
+                .filter(hit -> ids.contains(hit.id()))
                 .toList();
     }
 

@@ -63,11 +63,11 @@ public final class Commissioning {
         }
         PointVerification verification = getVerification(device);
         if (verification.suspected()) {
-            return "another switch than the commanded one moved in its station, so two operators must verify its address again";
+            return "another switch than the commanded one moved in its station";
         }
         return (verification.verified() || !requiresVerified())
                 ? null
-                : "its address may drive another switch until two operators have verified it";
+                : "its address is unverified and may drive another switch";
     }
 
     public StationCommissioning getProgress(GridModel model) {

@@ -1,6 +1,7 @@
 package io.interlock.server.http.routes;
 
 import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
 
 import io.interlock.console.diagram.StationDiagram;
 import io.interlock.console.diagram.StationLayout;
@@ -10,6 +11,7 @@ import io.interlock.console.view.GridView;
 import io.interlock.console.view.ModelSearch;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.state.InterlockState;
+import io.interlock.protocol.http.ElementIds;
 import io.interlock.protocol.http.GridColoring;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.SearchHit;
@@ -68,6 +70,9 @@ final class GridRoutes {
                         .addQueryParameter("name", "An id, a name or \"NAME at STATION\", in any letter case.")
                         .addQueryParameter("kinds", "A comma-separated list of kinds; by default all.")
                         .replyWith(SearchHit.class, this::resolveElement),
+                Route.define(POST, "/v1/element-names", "Get the names and stations of a list of ids")
+                        .acceptJson(ElementIds.class)
+                        .replyWithList(SearchHit.class, this::nameElements),
                 Route.define(GET, "/v1/events", "Stream changes as server-sent events")
                         .addQueryParameter("types", "A comma-separated list of event types.")
                         .addQueryParameter("station", "Adds \"station\" events for this station id.")
@@ -108,5 +113,10 @@ final class GridRoutes {
     private CompletableFuture<Content> searchModel(Exchange exchange) {
         String text = exchange.getParameter("text");
         return context.readState(exchange, state -> ModelSearch.findElements(state.getModel(), text));
+    }
+
+    private CompletableFuture<Content> nameElements(Exchange exchange) {
+        ElementIds selection = exchange.bindBody(ElementIds.class);
+        return context.readState(exchange, state -> ModelSearch.findElements(state.getModel(), selection));
     }
 }
