@@ -17,7 +17,9 @@ import io.interlock.modelimport.overlay.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,5 +130,19 @@ class OverlayTest extends ImportTestBase {
                 input, new ImportOptions(false, false, OverlayFiles.readRows(file)), line -> {});
         assertThat(getSwitch(result, "=E01-Q0").synchroCheck()).isTrue();
         assertThat(result.questions()).extracting(Question::setting).doesNotContain(Setting.SYNCHRO_CHECK);
+    }
+
+    @Test
+    void groupsManyQuestionsByClass() throws IOException {
+        List<Question> questions = new ArrayList<>(
+                importPath(writeFile("input.xml", encodeText(xml))).questions());
+        assertThat(Question.groupQuestions(questions)).isEqualTo(questions);
+
+        IntStream.range(0, 50).forEach(index -> questions.add(new Question(Setting.KEEP, "wire" + index, "", "")));
+
+        assertThat(Question.groupQuestions(questions))
+                .allMatch(question -> question.id().isEmpty())
+                .extracting(Question::setting)
+                .containsAll(questions.stream().map(Question::setting).toList());
     }
 }

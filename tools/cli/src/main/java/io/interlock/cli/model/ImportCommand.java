@@ -6,6 +6,7 @@ import io.interlock.modelimport.ImportOptions;
 import io.interlock.modelimport.ImportReport;
 import io.interlock.modelimport.ModelImporter;
 import io.interlock.modelimport.overlay.OverlayFiles;
+import io.interlock.modelimport.overlay.Question;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.codec.ModelFiles;
 import java.nio.file.Files;
@@ -94,9 +95,14 @@ final class ImportCommand implements Callable<Integer> {
         printReport(result.report());
         printer.printFindings(review.findings());
         printer.printSummary("Wrote " + outputFile, review);
-        if (!result.questions().isEmpty() || Files.exists(starterFile)) {
-            printer.printLine("Open questions: " + result.questions().size()
-                    + (OverlayFiles.writeQuestions(starterFile, result.questions())
+        List<Question> questions =
+                printer.showsAll() ? result.questions() : Question.groupQuestions(result.questions());
+        if (!questions.isEmpty() || Files.exists(starterFile)) {
+            printer.printLine("Open questions: " + questions.size()
+                    + (questions.size() < result.questions().size()
+                            ? " about classes (--all adds a row for each element)"
+                            : "")
+                    + (OverlayFiles.writeQuestions(starterFile, questions)
                             ? ", in " + starterFile + ". Fill in its value column, and import again with --overlay."
                             : ". " + starterFile
                                     + " has your edits and is unchanged; --questions names another file."));

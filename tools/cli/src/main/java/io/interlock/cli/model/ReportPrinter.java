@@ -23,6 +23,10 @@ final class ReportPrinter {
             description = "List every element, not only the first " + DEFAULT_GROUP_SIZE + " of each group.")
     private boolean showAll;
 
+    boolean showsAll() {
+        return showAll;
+    }
+
     void printSummary(String title, ModelReview review) {
         printLine(
                 "%s: %d stations, %d switches (%d earthing), %d lines, %d transformers, %d sources, %d loads, %d sensors"

@@ -53,7 +53,7 @@ public final class QuestionFinder {
         finder.askAboutClass(
                 Setting.KEEP,
                 ImportWarning.CLOSED_LINK.getClassName(),
-                "A real switch that its station reports (yes or no)?");
+                "A real switch that its station reports (yes or no)? Until yes, it is plain wire, and no plan can isolate with it.");
         finder.askAboutClass(Setting.REMOVE, ImportWarning.OPEN_LINK.getClassName(), "Permanently open (yes or no)?");
         finder.askAboutMissingRole(EquipmentRole.EARTHING_SWITCH, Setting.ADD_EARTHING_SWITCH, "an earthing switch");
         finder.askAboutMissingRole(EquipmentRole.VOLTAGE_SENSOR, Setting.ADD_SENSOR, "a voltage sensor");
@@ -79,7 +79,11 @@ public final class QuestionFinder {
                 .toList();
         if (!questions.isEmpty()) {
             classQuestions.add(new Question(
-                    setting, "", className, text + " Unanswered: " + questions.size() + ", listed below."));
+                    setting,
+                    "",
+                    className,
+                    text + " Unanswered: " + questions.size() + ", such as '"
+                            + questions.getFirst().id() + "'."));
             elementQuestions.addAll(questions);
         }
     }

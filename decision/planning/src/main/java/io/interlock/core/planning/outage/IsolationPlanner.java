@@ -12,6 +12,7 @@ import io.interlock.core.rules.Reason;
 import io.interlock.core.schedule.PlanNote;
 import io.interlock.core.study.NodeGraph;
 import io.interlock.core.study.Study;
+import io.interlock.core.topology.Certainty;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -88,9 +89,7 @@ public final class IsolationPlanner {
             if (graph.hasSource(node)) {
                 String source =
                         model.getSources().getName(model.getNodeSources(node).getInt(0));
-                return plan.reportObstacle("The model has no " + (isFurtherOut ? "operable " : "")
-                        + "disconnector between the equipment and source " + source
-                        + ", and an open breaker is not isolation.");
+                return plan.reportObstacle(describeMissingIsolator("source " + source));
             }
         }
         return zone.size() <= MAX_ZONE_NODE_COUNT
@@ -179,7 +178,15 @@ public final class IsolationPlanner {
     private boolean checkPortableEarth() {
         for (int node : equipment.getNodes()) {
             List<Reason> reasons = plan.getStudy().checkPortableEarth(node);
-            if (!reasons.isEmpty()) {
+            if (!reasons.isEmpty()
+                    && isCertainPathToLoad(reasons.getFirst())
+                    && graph.getBoundary(zone).noneMatch(graph::mayConduct)) {
+                String loadId = reasons.getFirst().path().getLast().id();
+                String message = describeMissingIsolator(
+                        "load " + model.getLoads().getName(model.getLoads().requireIndex(loadId)));
+                return plan.reportObstacle(
+                        new PlanBuilder.Obstacle(message, List.of(Reason.of(ReasonCode.EARTH_NOT_ISOLATED, message))));
+            } else if (!reasons.isEmpty()) {
                 return plan.reportObstacle(new PlanBuilder.Obstacle(
                         "Even with all its disconnectors open, the equipment would not be isolated. "
                                 + reasons.getFirst().message(),
@@ -187,6 +194,20 @@ public final class IsolationPlanner {
             }
         }
         return true;
+    }
+
+    private static boolean isCertainPathToLoad(Reason reason) {
+        return reason.code() == ReasonCode.EARTH_NOT_ISOLATED
+                && reason.certainty() == Certainty.CERTAIN
+                && !reason.path().isEmpty()
+                && reason.path().getLast().type() == Reason.ElementType.LOAD;
+    }
+
+    private String describeMissingIsolator(String infeed) {
+        return "The model has no " + (isFurtherOut ? "operable " : "") + "disconnector between the equipment and "
+                + infeed
+                + ", and an open breaker is not isolation; if the station has one, have the import overlay keep it."
+                + " The overlay row 'keep,,closed_link,yes' keeps all switches that the export marks as fictitious.";
     }
 
     private boolean earthEquipment() {

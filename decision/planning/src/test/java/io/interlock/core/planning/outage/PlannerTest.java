@@ -251,6 +251,9 @@ class PlannerTest {
         Plan plan = grid.createPlan(ISOLATE_AND_EARTH, LINE, "L");
         assertThat(plan.feasible()).isFalse();
         assertThat(plan.reasons()).extracting(Reason::code).containsExactly(ReasonCode.EARTH_NOT_ISOLATED);
+        assertThat(plan.reasons().getFirst().message())
+                .isEqualTo(plan.obstacle())
+                .contains("load D", "import overlay");
     }
 
     /** G - g -[G0]- -[G1]- bus -[S1]- corner -[S2]- other -[S3]- load D, where the S are load-break switches */
@@ -295,7 +298,8 @@ class PlannerTest {
         OutageTrial trial = new OutageTrial(grid, new OutageTrial.Target(LINE, "L", List.of("near", "far")));
         Plan plan = trial.planIsolation();
         assertThat(plan.notes())
-                .anyMatch(note -> note.contains("does not return breaker G0") && note.contains("not synchronous"));
+                .anyMatch(note ->
+                        note.contains("does not return breaker G0") && note.contains("unsynchronized networks"));
         assertThat(trial.runRoundTrip(plan, true)).isFalse();
     }
 
@@ -329,7 +333,7 @@ class PlannerTest {
         assertThat(plan.notes()).singleElement().asString().contains("no earthing switch");
         assertThat(Planner.createPlan(interlock.getState(), new PlanRequest(ISOLATE_AND_EARTH, BUSBAR, "bus"))
                         .obstacle())
-                .contains("source G");
+                .contains("source G", "import overlay");
     }
 
     /** G - bus -[Q1]- -[Q0]- near ==== L ==== far, with load D and the earthing switch Q8 */
