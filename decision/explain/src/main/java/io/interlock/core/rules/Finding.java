@@ -6,13 +6,22 @@ import java.util.List;
 /**
  * What a refusal says about its cause.
  *
- * @param clause the part of the leading sentence between the command and the remedy
+ * @param condition the uncertainty on which {@code clause} depends, with its conjunction and a space, or ""
+ * @param clause the violation
  * @param details further sentences, each with a leading space
  * @param references the equipment that {@code clause} and {@code details} name
  */
-public record Finding(String clause, String details, List<Reference> references) {
+public record Finding(String condition, String clause, String details, List<Reference> references) {
     public static Finding of(String clause, Reference... references) {
-        return new Finding(clause, "", List.of(references));
+        return of(clause, List.of(references));
+    }
+
+    static Finding of(String clause, List<Reference> references) {
+        return new Finding("", clause, "", references);
+    }
+
+    Finding withClause(String newClause) {
+        return new Finding(condition, newClause, details, references);
     }
 
     /** A note has any length, so it stays out of the leading sentence. */
@@ -22,14 +31,15 @@ public record Finding(String clause, String details, List<Reference> references)
 
     Finding withDetail(Finding sentence) {
         return new Finding(
-                clause, details + " " + sentence.clause + ".", joinReferences(references, sentence.references));
+                condition,
+                clause,
+                details + " " + sentence.clause + ".",
+                joinReferences(references, sentence.references));
     }
 
-    Finding withCondition(Finding condition, String conjunction) {
+    Finding withCondition(Finding cause, String conjunction) {
         return new Finding(
-                condition.clause + ", " + conjunction + " " + clause,
-                details,
-                joinReferences(condition.references, references));
+                cause.clause + ", " + conjunction + " ", clause, details, joinReferences(cause.references, references));
     }
 
     static List<Reference> joinReferences(List<Reference> first, List<Reference> second) {

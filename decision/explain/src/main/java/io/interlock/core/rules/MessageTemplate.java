@@ -17,7 +17,7 @@ enum MessageTemplate {
     DISCONNECTOR_IN_TRAVEL("this would load {target}, which may be moving"),
     DISCONNECTOR_CHARGING("this would switch a line's or transformer's charging current"),
     SERIES_BREAKER("{finding} through closed {target}"),
-    LOAD_INTERRUPTION("this would interrupt the supply to {target}"),
+    LOAD_INTERRUPTION("this would de-energize {target}"),
     SEVERAL_LOADS("{count} loads, including {target}"),
     NETWORK_SPLIT("this would split the network into two unsynchronized parts"),
     BYPASS_REMOVAL("this would remove the bypass of moving {target}"),

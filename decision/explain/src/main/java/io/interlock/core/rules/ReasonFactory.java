@@ -160,7 +160,7 @@ final class ReasonFactory {
         return ViolationDetail.describeLoads(rule, evidence, loads);
     }
 
-    /** Gives a reason for each of the nearest holds that are violated in one world; for one only, if unknown readings decide. */
+    /** Gives a reason for each of the nearest holds that are violated in one world; for one only, unless that is certain. */
     private List<Reason> explainHolds(Claim claim) {
         Solution solution = search.getSolution(claim);
         Dependency dependency = analyzeDependency(claim, solution);
@@ -173,12 +173,12 @@ final class ReasonFactory {
                     ReasonCode.TAGGED, RuleMode.LOCKED, dependency, new ViolationDetail(template, Evidence.NONE)));
         }
         EvidencePath path = new EvidencePath(state, movement, dependency);
-        return listViolatedHolds(witness, claim.facts(), dependency.dependsOnUnknown() ? 1 : MAX_HOLD_REASON_COUNT)
+        return listViolatedHolds(
+                        witness, claim.facts(), dependency.certainty() == Certainty.CERTAIN ? MAX_HOLD_REASON_COUNT : 1)
                 .intStream()
                 .mapToObj(node -> {
                     Finding held = texts.describeHeldSection(model.getNodeSection(node));
-                    Finding finding = new Finding(
-                            template.formatText(Map.of("target", held.clause())), held.details(), held.references());
+                    Finding finding = held.withClause(template.formatText(Map.of("target", held.clause())));
                     Evidence evidence =
                             path.traceToNodes(removesIsolation ? View.ISOLATION : View.CONDUCTING, IntList.of(node));
                     return writer.createReason(

@@ -41,7 +41,7 @@ final class ReasonTexts {
                 command.clause(),
                 "hazard",
                 Hazards.getHazard(rule)));
-        return new Finding(clause, "", command.references());
+        return command.withClause(clause);
     }
 
     Finding describeCondition(UncertainCause cause) {

@@ -64,8 +64,7 @@ record ReasonWriter(TopologyState state, Movement movement, ReasonTexts texts) {
             finding = finding.withDetail(Finding.of("Too many positions are uncertain to exclude that"));
         } else if (cause != null) {
             Finding condition = texts.describeCondition(cause);
-            finding = finding.withDetail(
-                    new Finding("That is possible because " + condition.clause(), "", condition.references()));
+            finding = finding.withDetail(condition.withClause("That is possible because " + condition.clause()));
         }
         // A dispatched command blocks an opening only within its operating window.
         Uncertainty uncertainty = movement.isOpening() && permit.phase() == OutstandingCommand.Phase.DISPATCHED

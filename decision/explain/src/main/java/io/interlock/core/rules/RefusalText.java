@@ -13,15 +13,17 @@ public record RefusalText(String message, List<Reference> references) {
     /** Names that would exceed {@link #MAX_LEAD_WORD_COUNT} move to a further sentence. {@code remedy} contains none. */
     public static RefusalText of(GridModel model, Movement movement, ReasonCode code, Finding finding, String remedy) {
         Finding command = describeCommand(model, movement);
-        String lead = formatLead(command.clause(), finding.clause(), remedy);
+        String cause = finding.condition() + finding.clause();
+        String lead = formatLead(command.clause(), cause, remedy);
         String details = finding.details();
         if (isTooLong(lead)) {
-            String cause = "this could " + Hazards.getHazard(code);
-            lead = formatLead(command.clause(), cause, remedy);
-            details = " In detail, " + finding.clause() + "." + details;
+            String hazard = "this could " + Hazards.getHazard(code);
+            lead = formatLead(command.clause(), finding.condition() + hazard, remedy);
             if (isTooLong(lead)) {
-                lead = formatLead("switch", cause, remedy);
-                details = " The command is to " + command.clause() + "." + details;
+                lead = formatLead("switch", hazard, remedy);
+                details = " The command is to " + command.clause() + ", but " + cause + "." + details;
+            } else {
+                details = " In detail, " + finding.clause() + "." + details;
             }
         }
         return new RefusalText(lead + details, Finding.joinReferences(command.references(), finding.references()));

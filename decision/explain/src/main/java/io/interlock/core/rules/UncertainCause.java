@@ -66,7 +66,7 @@ record UncertainCause(
     /** {@code certainRemedy} is the remedy for a certain violation. */
     String getRemedy(String certainRemedy) {
         if (needsMovement() && uncertainty == Uncertainty.ISSUED) {
-            return "agree the sequence with that permit's holder";
+            return "coordinate with the permit's holder";
         }
         return uncertainty == Uncertainty.UNRELIABLE_SENSOR
                         || (needsMovement() && uncertainty == Uncertainty.DISPATCHED)

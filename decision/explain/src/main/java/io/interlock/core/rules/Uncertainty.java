@@ -14,8 +14,8 @@ enum Uncertainty {
     /** No permit accounts for the movement, so the contact may be stuck. */
     IN_TRAVEL("have it checked on site if that lasts"),
     OVERDUE("have that command in doubt checked on site and released"),
-    SILENT("have that station's link restored"),
-    DEFECTIVE("have its indication repaired");
+    SILENT("have the silent station's link restored"),
+    DEFECTIVE("have the defective indication repaired");
 
     private final String remedy;
 

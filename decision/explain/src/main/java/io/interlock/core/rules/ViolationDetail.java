@@ -40,7 +40,7 @@ record ViolationDetail(Finding finding, Evidence evidence, List<String> loads) {
                 ? "equipment beyond the uncertain devices"
                 : ReasonTexts.joinItems(targets.stream().map(Reference::text).toList(), 0);
         String clause = template.formatText(Map.of("target", names));
-        return new Finding(clause, "", clause.contains(names) ? targets : List.of());
+        return Finding.of(clause, clause.contains(names) ? targets : List.of());
     }
 
     /** Names the load at the end of {@code evidence}, and counts all {@code loads}. */

@@ -37,7 +37,7 @@ class CommandEvaluatorTest {
         assertThat(reason.message())
                 .isEqualTo("Cannot close earthing switch E at Ashby: disconnector Q3 at Crewe may be closed"
                         + " (no report for 3.2 s), in which case no open disconnector separates it from source G3 at Crewe;"
-                        + " have that station's link restored.");
+                        + " have the silent station's link restored.");
         assertThat(reason.certainty()).isEqualTo(Certainty.POSSIBLE);
         assertThat(reason.dependsOnUnknown()).isTrue();
         assertThat(reason.unknownDevices()).containsExactly(new UnknownDevice("Q3", "C", Reading.STALE, 3_240L));
@@ -123,11 +123,12 @@ class CommandEvaluatorTest {
         scenario = ExampleNetworks.createTie(null).addPermit(closeDevice("B1"));
         assertThat(getReasons(closeDevice("B2")).getFirst().message())
                 .endsWith(
-                        "after which this would join two unsynchronized networks; agree the sequence with that permit's holder.");
+                        "after which this would join two unsynchronized networks; coordinate with the permit's holder.");
 
         scenario.setReading("B1", Reading.FAULTY);
 
-        assertThat(getReasons(closeDevice("B2")).getFirst().message()).endsWith("; have its indication repaired.");
+        assertThat(getReasons(closeDevice("B2")).getFirst().message())
+                .endsWith("; have the defective indication repaired.");
     }
 
     @Test
@@ -139,7 +140,7 @@ class CommandEvaluatorTest {
         assertThat(reason.loads()).containsExactly("D1", "D2");
         assertThat(reason.message())
                 .endsWith(
-                        "this would interrupt the supply to 2 loads, including load D2 at A; connect another supply first, or request an override.");
+                        "this would de-energize 2 loads, including load D2 at A; connect another supply first, or request an override.");
         assertThat(scenario.createChecker()
                         .previewCommand(toCommand(openDevice("BC")))
                         .loadsLost())
@@ -182,7 +183,7 @@ class CommandEvaluatorTest {
         scenario.getState().addPortableEarth(node, "T2");
         assertThat(getReasons(closeDevice("B1")).getFirst().message())
                 .endsWith(
-                        "connect a live side to portable earth T1 at Brent; that earth must be removed first, once no work relies on it.");
+                        "connect a live side to portable earth T1 at Brent; have that earth removed once no work relies on it.");
         scenario.getState().removePortableEarth(node, "T1");
         assertCodes(closeDevice("B1"), ReasonCode.ENERGIZE_EARTHED);
         scenario.getState().removePortableEarth(node, "T2");

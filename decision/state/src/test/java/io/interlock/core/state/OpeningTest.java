@@ -188,7 +188,7 @@ class OpeningTest {
         assertThat(opening.preemptedPermits()).containsExactly(closing.permitId());
         Permit preempted = interlock.findEndedPermit(closing.permitId());
         assertThat(preempted.preemptedBy()).isEqualTo(new Permit.Preemption("bob", "b.ab", opening.decisionId()));
-        assertThat(preempted.detail()).contains("bob", "b.ab", "UNSYNCHRONIZED_PARALLEL");
+        assertThat(preempted.detail()).contains("bob", "b.ab", "could then join two unsynchronized networks");
         assertRefused(interlock.dispatchPermit(closing), ReasonCode.PERMIT_PREEMPTED);
     }
 

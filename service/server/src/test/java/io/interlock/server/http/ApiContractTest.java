@@ -95,6 +95,14 @@ class ApiContractTest {
                 "get", "/v1/decisions/{decisionId}", refused.get("decisionId").asText(), "operator", "");
         callOperation("get", "/v1/stations/{station}/diagram", ENCODED_STATION, "operator", "");
         callOperation("get", "/v1/stations/{station}/coloring", ENCODED_STATION, "operator", "");
+        assertThat(callOperation(
+                                "post",
+                                "/v1/element-names",
+                                "",
+                                "operator",
+                                "{\"kind\": \"SWITCH\", \"ids\": [\"Q0\", \"removed\"]}")
+                        .findValuesAsText("id"))
+                .containsExactly("Q0");
         description.get("paths").forEachEntry((path, operations) -> {
             if (!path.contains("{")
                     && !List.of("/v1/search", "/v1/element").contains(path)
