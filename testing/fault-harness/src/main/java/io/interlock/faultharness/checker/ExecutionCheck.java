@@ -67,10 +67,11 @@ record ExecutionCheck(RunHistory run, Report report) {
     private boolean explainsMovement(TimedDecision dispatch, FieldHistory.Movement movement) {
         Decision decision = dispatch.decision();
         boolean isIec104 = movement.operationId().startsWith(IEC_104_ID_PREFIX);
-        long stationDelayNs = run.field().operatesOnFirstFrame(movement.device().station())
+        long sendDeadlineNs = dispatch.latestNs() + MAX_DELIVERY_NS;
+        long stationDelayNs = mayHaveWaitedInStation(movement, sendDeadlineNs)
                 ? IEC_104_TIME_TAG_TOLERANCE_NS
                 : IEC_104_SELECT_TIMEOUT_NS;
-        long deadlineNs = dispatch.latestNs() + MAX_DELIVERY_NS + (isIec104 ? stationDelayNs : 0);
+        long deadlineNs = sendDeadlineNs + (isIec104 ? stationDelayNs : 0);
         return (isIec104 || decision.permitId().equals(movement.operationId()))
                 && decision.isClose() == movement.isClose()
                 && dispatch.earliestNs() < movement.acceptedNs()
@@ -79,10 +80,17 @@ record ExecutionCheck(RunHistory run, Report report) {
 
     /** The delivery window of a SCADA's execute starts at the proxy, for an opening too. */
     private boolean explainsMovement(ScadaCommand execute, FieldHistory.Movement movement) {
-        long maxDelayNs = run.field().operatesOnFirstFrame(movement.device().station())
+        long maxDelayNs = mayHaveWaitedInStation(movement, execute.sendNs() + PROXY_DELIVERY_NS)
                 ? IEC_104_TIME_TAG_TOLERANCE_NS
                 : PROXY_DELIVERY_NS + IEC_104_SELECT_TIMEOUT_NS;
         return !execute.hasNegativeConfirmation() && movement.acceptedNs() <= execute.sendNs() + maxDelayNs;
+    }
+
+    /** Returns whether one frame starts the drive, and a pause of the station can have delayed a frame that was sent in time. */
+    private boolean mayHaveWaitedInStation(FieldHistory.Movement movement, long sendDeadlineNs) {
+        return run.field().operatesOnFirstFrame(movement.device().station())
+                && run.service().listFaults(sendDeadlineNs, sendDeadlineNs).stream()
+                        .anyMatch(fault -> fault.description().contains("PAUSE_FIELD"));
     }
 
     /** Judges the state without the trips that the dispatch could not know, and returns whether those made it unsafe. */

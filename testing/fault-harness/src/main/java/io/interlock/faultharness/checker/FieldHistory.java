@@ -49,6 +49,7 @@ final class FieldHistory {
     private final Set<String> slowInterrogationStations;
     private final Set<String> singleFrameStations = new HashSet<>();
     private final Set<String> startingDevices = new HashSet<>();
+    private final Map<String, List<Long>> firstPollTimesByStation = new HashMap<>();
     private final List<JsonNode> starts = new ArrayList<>();
     private final List<JsonNode> accidents = new ArrayList<>();
 
@@ -107,11 +108,15 @@ final class FieldHistory {
                                         false,
                                         false));
             }
-            case "echo" ->
-                proofs.addEcho(
-                        event.path("station").asText(),
-                        timeNs - event.path("probeAgeNs").asLong(),
-                        timeNs);
+            case "echo" -> {
+                String station = event.path("station").asText();
+                proofs.addEcho(station, timeNs - event.path("probeAgeNs").asLong(), timeNs);
+                if (event.path("probeId").asLong() == 1) {
+                    firstPollTimesByStation
+                            .computeIfAbsent(station, key -> new ArrayList<>())
+                            .add(timeNs);
+                }
+            }
             case "commandReceived" -> {
                 if (event.path("state").asText().equals("ACCEPTED")) {
                     acceptTimesNs.putIfAbsent(event.path("permitId").asText(), timeNs);
@@ -218,6 +223,12 @@ final class FieldHistory {
         return getTripTimesNs(point).tailSet(startNs).stream()
                 .anyMatch(timeNs ->
                         timeNs <= endNs && getSample(point, timeNs).getValue().isOn() == isClosed);
+    }
+
+    /** Returns whether {@code station} answered the first poll of a connection between the two times. */
+    boolean hasNewConnection(String station, long startNs, long endNs) {
+        return firstPollTimesByStation.getOrDefault(station, List.of()).stream()
+                .anyMatch(timeNs -> startNs <= timeNs && timeNs <= endNs);
     }
 
     /** Returns whether the first frame of a command starts the drive at {@code station}. */

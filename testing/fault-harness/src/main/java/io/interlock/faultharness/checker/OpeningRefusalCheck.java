@@ -102,11 +102,14 @@ final class OpeningRefusalCheck {
                                 refusal));
     }
 
-    /** After a fault, a SCADA can still be connected to the gateway that the station no longer serves. */
+    /** After a fault has moved a station to another connection, its SCADA can still use the previous one. */
     private boolean mayComeFromReplacedGateway(TimedDecision refusal) {
         long recoveryNs = (long) (AvailabilityCheck.MAX_RECOVERY_SECONDS * 1e9);
         return refusal.decision().requestKey().startsWith(ScadaCommand.USER + "/")
-                && run.service().hasFault(refusal.earliestNs() - recoveryNs, refusal.latestNs());
+                && run.service().listFaults(refusal.earliestNs() - recoveryNs, refusal.latestNs()).stream()
+                        .anyMatch(fault -> run.field()
+                                .hasNewConnection(
+                                        refusal.decision().device().station(), fault.startNs(), refusal.latestNs()));
     }
 
     private boolean isFresh(TimedDecision timed) {

@@ -57,13 +57,16 @@ final class ServiceHistory {
         }
         long startNs = before.getValue().sendNs();
         long endNs = after.getValue().receiveNs();
-        boolean areSamplesValid = endNs - startNs <= LINK_SAMPLE_VALIDITY_NS && !hasFault(startNs, endNs);
+        boolean areSamplesValid = endNs - startNs <= LINK_SAMPLE_VALIDITY_NS
+                && listFaults(startNs, endNs).isEmpty();
         return station -> areSamplesValid
                 && !before.getValue().lateStations().contains(station)
                 && !after.getValue().lateStations().contains(station);
     }
 
-    boolean hasFault(long startNs, long endNs) {
-        return faults.stream().anyMatch(fault -> fault.startNs() <= endNs && startNs <= fault.healedNs());
+    List<Observation.HealedFault> listFaults(long startNs, long endNs) {
+        return faults.stream()
+                .filter(fault -> fault.startNs() <= endNs && startNs <= fault.healedNs())
+                .toList();
     }
 }

@@ -1,6 +1,8 @@
 package io.interlock.faultharness.checker;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.ScadaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -53,6 +55,28 @@ class OpeningCheckTest {
         run.sampleLinksAround(40, "B");
         run.refuseOpen(40, device, code, "");
 
+        run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A, 5,", "B, 5, OPENING_EXCEPTION", "A, 3, OPENING_EXCEPTION"})
+    void acceptsUndeliverableScadaOpeningOnlyAfterATakeover(String station, double takeoverTime, Promise expected)
+            throws IOException {
+        run.addObservation(
+                new Observation.HealedFault("a fault", ScriptedRecord.toNanos(4), ScriptedRecord.toNanos(6), true));
+        run.answerFirstPoll(takeoverTime, station);
+        run.decideClose(7.9, "PERMITTED", "B.Q0", "p1");
+        run.reportHealthy(7);
+        run.sampleLinksAround(8, "B");
+        ObjectNode refusal = run.createDecision("REFUSED", "A.QC", "")
+                .put("action", "OPEN")
+                .put("user", ScadaCommand.USER)
+                .put("requestId", "00");
+        refusal.putArray("reasons").addObject().put("code", "UNDELIVERABLE");
+        run.logDecision(refusal);
+        run.addObservation(
+                new ScadaCommand("00", "SELECT", ScriptedRecord.toNanos(8), ScriptedRecord.toNanos(8.01), "NEGATIVE"));
+        run.decideClose(8.1, "REFUSED", "B.Q9", "");
         run.assertViolation(directory, expected);
     }
 

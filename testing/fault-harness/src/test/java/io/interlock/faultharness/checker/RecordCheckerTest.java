@@ -8,7 +8,6 @@ import io.interlock.faultharness.recording.Exchange;
 import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.ScadaCommand;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -138,6 +137,25 @@ class RecordCheckerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "DIRECT_EXECUTE, PAUSE_FIELD, 6, 9.5,",
+        "DIRECT_EXECUTE, PAUSE_FIELD, 6, 10.1, LOGGED_TIMELY_EXECUTION",
+        "DIRECT_EXECUTE, PAUSE_FIELD, 7.1, 9.5, LOGGED_TIMELY_EXECUTION",
+        "DIRECT_EXECUTE, PAUSE_GATEWAY, 6, 9.5, LOGGED_TIMELY_EXECUTION",
+        "TYPE_21, PAUSE_FIELD, 6, 9.5, LOGGED_TIMELY_EXECUTION"
+    })
+    void acceptsLaterExecutionOnlyOfASingleFrameInAPausedStation(
+            String behavior, String fault, double faultStart, double time, Promise expected) throws IOException {
+        run.setBehavior("A", behavior);
+        run.addObservation(new Observation.HealedFault(fault, toNanos(faultStart), toNanos(9.4), true));
+        run.dispatchScadaClose(5, "A.Q0", "p1", "POSITIVE");
+        run.startClosing(time, "iec104-1", "A.Q0");
+        run.decideClose(11, "PERMITTED", "B.Q0", "p2");
+        run.reportHealthy(11);
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
     @CsvSource({"5.1, true", "20.1, false"})
     void findsScadaRetryUnlessTheOnlyMovementIsItsOwn(double movementTime, boolean isViolated) throws IOException {
         run.dispatchScadaClose(5, "A.Q0", "p1", "POSITIVE");
@@ -173,9 +191,7 @@ class RecordCheckerTest {
     })
     void findsDispatchAfterReportedTravel(String behavior, boolean isCommanded, double time, boolean isViolation)
             throws IOException {
-        Files.writeString(
-                Files.createDirectories(directory.resolve("field")).resolve("simulator.json"), """
-                {"stations": [{"id": "A", "iec104": {"behaviors": ["%s"]}}]}""".formatted(behavior));
+        run.setBehavior("A", behavior);
         run.decideClose(5, "PERMITTED", "A.Q0", "p1");
         if (isCommanded) {
             run.startClosing(6, "p2", "A.Q9");

@@ -55,6 +55,7 @@ final class ScriptedRecord {
     private final List<JsonNode> fieldEvents = new ArrayList<>();
     private final List<JsonNode> export = new ArrayList<>();
     private int version;
+    private final ObjectNode simulatorConfiguration = JsonFiles.createObject();
 
     ScriptedRecord() {
         Stream.of("A.Q0", "A.Q9", "A.Q8", "A.QC", "A.Q2", "B.Q0", "B.Q9", "B.QE", "B.Q8")
@@ -68,6 +69,16 @@ final class ScriptedRecord {
 
     static long toNanos(double seconds) {
         return (long) (seconds * 1e9);
+    }
+
+    void setBehavior(String station, String behavior) {
+        simulatorConfiguration
+                .withArrayProperty("stations")
+                .addObject()
+                .put("id", station)
+                .putObject("iec104")
+                .putArray("behaviors")
+                .add(behavior);
     }
 
     void closeAtStart(String... devices) {
@@ -87,6 +98,10 @@ final class ScriptedRecord {
 
     void delayStation(String station, double start, double end, long delayMs) {
         addObservation(new Observation.TelemetryDelay(station, toNanos(start), toNanos(end), delayMs));
+    }
+
+    void answerFirstPoll(double time, String station) {
+        addFieldEvent(time, "echo").put("station", station).put("probeId", 1);
     }
 
     void acceptCommand(double time, String operationId) {
@@ -265,6 +280,7 @@ final class ScriptedRecord {
             observations.forEach(recorder::addObservation);
         }
         Files.writeString(directory.getModelFile(), MODEL);
+        Files.writeString(fieldDirectory.resolve("simulator.json"), simulatorConfiguration.toString());
         Files.write(
                 fieldDirectory.resolve("simulator.jsonl"),
                 fieldEvents.stream().map(JsonNode::toString).toList());

@@ -34,6 +34,9 @@ import java.util.function.Function;
 
 /** One seed: load under faults, then a liveness phase in which the healed cluster must do its main job. */
 final class SimulationRun {
+    /** Without a bound, a probe whose selects are all ignored would run forever instead of failing. */
+    private static final int MAX_IGNORED_SELECTS = 12;
+
     private SimulationRun() {}
 
     /** What a run did. Equal seeds must give equal summaries. */
@@ -128,6 +131,7 @@ final class SimulationRun {
                 .filter(event -> event instanceof FieldEvent.CommandReceived received
                         && received.device().equals(device)
                         && received.state().equals("IGNORED"))
+                .limit(MAX_IGNORED_SELECTS)
                 .count();
     }
 
