@@ -42,6 +42,8 @@ public final class ScadaMaster implements AutoCloseable {
     private static final long TIMER_INTERVAL_NS = MILLISECONDS.toNanos(500);
     private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(100);
 
+    private static final long SILENCE_TIMEOUT_NS = MILLISECONDS.toNanos(1_500);
+
     /** Detects a silent peer after at most 5 s. */
     private static final LinkParameters PARAMETERS = new LinkParameters(12, 8, 2, 3, 1, 2);
 
@@ -56,6 +58,9 @@ public final class ScadaMaster implements AutoCloseable {
     private volatile boolean isClosed;
     private final AtomicLong lastTimeTagMs = new AtomicLong();
     private int attemptCount;
+    private long lastAsduNs;
+    private volatile boolean isInOutage;
+    private volatile @Nullable Long outageEndNs;
 
     /** The requests of select before operate. */
     public enum Step {
@@ -103,6 +108,15 @@ public final class ScadaMaster implements AutoCloseable {
     public boolean isReady() {
         Session current = session;
         return current != null && current.isInterrogated;
+    }
+
+    /** An outage starts when the connection of a station that had fallen silent closes, and ends with the next reply. */
+    boolean hasOutageSince(long startNs) {
+        if (isInOutage) {
+            return true;
+        }
+        Long endNs = outageEndNs;
+        return endNs != null && endNs - startNs > 0;
     }
 
     boolean requiresSelect() {
@@ -188,6 +202,9 @@ public final class ScadaMaster implements AutoCloseable {
             session = null;
             if (ended != null) {
                 ended.timer.cancel();
+                if (ended.isInterrogated && loop.getMonotonicTimeNs() - lastAsduNs > SILENCE_TIMEOUT_NS) {
+                    isInOutage = true;
+                }
                 ended.pending.forEach(request -> request.responses().completeBoth(Response.DISCONNECTED));
             }
             if (!isClosed) {
@@ -218,6 +235,7 @@ public final class ScadaMaster implements AutoCloseable {
             boolean wasStarted = link.isStarted();
             byte[] asdu = link.receiveFrame(frame, loop.getMonotonicTimeNs());
             if (asdu != null) {
+                lastAsduNs = loop.getMonotonicTimeNs();
                 asduListener.accept(asdu);
                 Asdu response = AsduCodec.readCause(asdu) == Cause.SPONTANEOUS ? null : AsduCodec.decodeAsdu(asdu);
                 if (response != null) {
@@ -235,6 +253,10 @@ public final class ScadaMaster implements AutoCloseable {
             boolean isTermination = response.cause() == Cause.ACTIVATION_TERMINATION;
             if (response.type() == AsduType.C_IC_NA_1) {
                 isInterrogated = true;
+                if (isInOutage) {
+                    outageEndNs = lastAsduNs;
+                    isInOutage = false;
+                }
             }
             PendingRequest match = pending.stream()
                     .filter(candidate -> candidate.request().type() == response.type()

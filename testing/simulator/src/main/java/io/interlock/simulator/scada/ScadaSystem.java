@@ -95,6 +95,11 @@ public final class ScadaSystem implements AutoCloseable {
         return controlsByDevice.containsKey(device);
     }
 
+    /** Returns whether the station of {@code device} was disconnected for its silence at any time since {@code startNs}. */
+    public boolean hasOutageSince(String device, long startNs) {
+        return requireNonNull(controlsByDevice.get(device), device).master().hasOutageSince(startNs);
+    }
+
     public boolean requiresSelect(String device) {
         return requireNonNull(controlsByDevice.get(device), device).master().requiresSelect();
     }

@@ -164,7 +164,7 @@ final class RequestScheduler {
         }
     }
 
-    private static CompletableFuture<? extends Resource> callApi(Session session, Request request) {
+    static CompletableFuture<? extends Resource> callApi(Session session, Request request) {
         return switch (request) {
             case Request.Command command -> session.submitCommand(command);
             case Request.Dispatch dispatch -> session.dispatchPermit(dispatch);

@@ -33,19 +33,19 @@ public final class ScadaChannel implements AutoCloseable {
             long timeNs, boolean isPositive, @Nullable Resource reply) {}
 
     private record Selection(
-            Request.Command command, @Nullable String permitId) {}
+            Request.Command command, @Nullable String permitId, long startNs) {}
 
     public ScadaChannel(ClusterFile cluster, InterlockClient client, ModelDefinition model) {
         scada = ScadaSystem.connectToProxies(model, cluster.listProxyAddresses());
         session = client.openSession(cluster.getToken(ClusterFile.PROXY_USER));
     }
 
-    /** Returns null for a request that a SCADA cannot express, or whose device is already selected. */
+    /** Returns null for a request that a SCADA cannot express, whose device is already selected, or whose station is down. */
     public @Nullable CompletableFuture<Confirmation> trySendRequest(Request request) {
         return switch (request) {
             case Request.Command command -> trySelect(command);
-            case Request.Dispatch dispatch -> tryEndSelection(dispatch.permitId(), Step.EXECUTE);
-            case Request.CancelPermit cancellation -> tryEndSelection(cancellation.permitId(), Step.DESELECT);
+            case Request.Dispatch dispatch -> tryEndSelection(request, dispatch.permitId(), Step.EXECUTE);
+            case Request.CancelPermit cancellation -> tryEndSelection(request, cancellation.permitId(), Step.DESELECT);
             default -> null;
         };
     }
@@ -56,15 +56,17 @@ public final class ScadaChannel implements AutoCloseable {
     }
 
     private @Nullable CompletableFuture<Confirmation> trySelect(Request.Command command) {
+        long startNs = System.nanoTime();
         if (command.dispatch()
                 || command.overrideId() != null
                 || !scada.hasDevice(command.device())
-                || selectionsByDevice.putIfAbsent(command.device(), new Selection(command, null)) != null) {
+                || scada.hasOutageSince(command.device(), startNs)
+                || selectionsByDevice.putIfAbsent(command.device(), new Selection(command, null, startNs)) != null) {
             return null;
         }
         return sendStep(Step.SELECT, command).thenApply(confirmation -> {
             if (confirmation.isPositive() && confirmation.reply() instanceof Decision decision) {
-                selectionsByDevice.put(command.device(), new Selection(command, decision.permitId()));
+                selectionsByDevice.put(command.device(), new Selection(command, decision.permitId(), startNs));
             } else {
                 selectionsByDevice.remove(command.device());
             }
@@ -72,14 +74,22 @@ public final class ScadaChannel implements AutoCloseable {
         });
     }
 
-    private @Nullable CompletableFuture<Confirmation> tryEndSelection(String permitId, Step step) {
+    private @Nullable CompletableFuture<Confirmation> tryEndSelection(Request request, String permitId, Step step) {
         for (Selection selection : selectionsByDevice.values()) {
             if (permitId.equals(selection.permitId())) {
                 selectionsByDevice.remove(selection.command().device());
-                return sendStep(step, selection.command());
+                return scada.hasOutageSince(selection.command().device(), selection.startNs())
+                        ? sendThroughApi(request)
+                        : sendStep(step, selection.command());
             }
         }
         return null;
+    }
+
+    /** A selection ends with the connection of a silent station, so no execute or deselect can refer to it. */
+    private CompletableFuture<Confirmation> sendThroughApi(Request request) {
+        return RequestScheduler.callApi(session, request)
+                .handle((reply, error) -> new Confirmation(System.nanoTime(), false, reply));
     }
 
     private CompletableFuture<Confirmation> sendStep(Step step, Request.Command command) {
