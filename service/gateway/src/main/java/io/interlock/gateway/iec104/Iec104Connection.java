@@ -216,14 +216,21 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         }
         if (asdu.type().isProcessValue()) {
             countUpdates(asdu.objects().size());
+            if (!cluster.hasCatalog() && !asdu.isTest() && Cause.isEvent(cause)) {
+                monitors.forEach(monitor -> monitor.recordEarlyEvents(asdu));
+            }
         }
         return (!asdu.isTest() && transfer.acceptAsdu(asdu, nowNs)) || isOwnReply;
     }
 
     private void startStations(long nowNs) {
-        monitors.stream()
-                .filter(monitor -> isInModel(monitor, cluster))
-                .forEach(monitor -> startStation(monitor, nowNs));
+        for (StationMonitor monitor : monitors) {
+            if (isInModel(monitor, cluster)) {
+                startStation(monitor, nowNs);
+            } else if (cluster.hasCatalog()) {
+                monitor.discardEvents();
+            }
+        }
     }
 
     private void startStation(StationMonitor monitor, long nowNs) {

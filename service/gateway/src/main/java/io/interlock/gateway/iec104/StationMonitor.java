@@ -9,6 +9,8 @@ import io.interlock.core.telemetry.ObjectEvent;
 import io.interlock.gateway.driver.DriverSession;
 import io.interlock.gateway.stream.GatewayAlarms;
 import io.interlock.gateway.uplink.DiagnosisReporter;
+import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.transport.EventLoop;
@@ -100,10 +102,31 @@ final class StationMonitor {
     }
 
     void recordTransferEnd() {
+        changeTimesNs.clear();
         if (readings != null) {
             readings = null;
-            changeTimesNs.clear();
             publishEvents();
+        }
+    }
+
+    /** Records the events of a proxied connection that has no catalog yet. Its first poll may be answered from a stale cache. */
+    void recordEarlyEvents(Asdu asdu) {
+        Map<Integer, InformationObject> objectsByAddress = new HashMap<>();
+        asdu.objects().forEach(object -> objectsByAddress.put(object.address(), object));
+        for (PointAddress point : station.points()) {
+            if (!point.type().isInModel()
+                    || point.commonAddress() != asdu.commonAddress()
+                    || !point.type().isReportedAs(asdu.type())) {
+                continue;
+            }
+            for (int address : point.listMonitoredAddresses()) {
+                InformationObject object = objectsByAddress.get(address);
+                if (object != null) {
+                    UnconfirmedEvent event = getEvent(point.point(), address);
+                    event.replaceEvent(ValueDecoder.decodeValue(point, asdu.type(), object), true);
+                    changeTimesNs.put(event, loop.getMonotonicTimeNs());
+                }
+            }
         }
     }
 
@@ -194,7 +217,7 @@ final class StationMonitor {
             boolean hasOwnEvent = (event.isChange() && mayBeUnknownToLeader)
                     || mayHaveNewerEvent(event, value, isOnlyReceiver || received.isReplay());
             if (readings == null
-                    ? value != null || !received.isReplay()
+                    ? !changeTimesNs.containsKey(event) && (value != null || !received.isReplay())
                     : !hasOwnEvent && (value != null || wasReported)) {
                 event.adoptChange(value);
                 if (readings != null && value != null) {

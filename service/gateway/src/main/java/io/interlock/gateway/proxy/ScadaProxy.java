@@ -217,7 +217,7 @@ public final class ScadaProxy implements ConnectionListener {
                 refuseConnection(connection, error);
             } else if (channel == null
                     || relay == null
-                    || !(activation.isActivated() || activation.canActivateWithoutLeader())) {
+                    || !(activation.isStarted() || activation.canActivateWithoutLeader())) {
                 connection.close(INACTIVE_REASON);
             } else if (reserveSession()) {
                 session = new ScadaSession(context, connection, events, channel, relay, executedCommands);

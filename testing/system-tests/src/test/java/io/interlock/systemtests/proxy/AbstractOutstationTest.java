@@ -42,7 +42,7 @@ abstract class AbstractOutstationTest {
     final SimulatedWorld world = new SimulatedWorld(1);
     final SimulatedReplicaGroup group = new SimulatedReplicaGroup(
             world, 3, SingleMasterOutstation.createNetwork().buildDefinition(), RuleModes.DEFAULTS);
-    private final SimulatedProcess rtuProcess = world.startProcess("rtu");
+    final SimulatedProcess rtuProcess = world.startProcess("rtu");
     final SingleMasterOutstation outstation =
             new SingleMasterOutstation(rtuProcess, rtuProcess.createNetwork(null), RTU_ADDRESS);
     final Map<String, SimulatedProcess> gateways = new HashMap<>();

@@ -8,9 +8,11 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.replica.simulation.SimulatedReplica;
+import io.interlock.transport.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -243,6 +245,32 @@ class ProxyTransparencyTest extends AbstractProxyTest {
             assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
         }
         assertThat(outstation.starts).hasSize(1);
+    }
+
+    @Test
+    void eventThatPrecedesTheCatalogContradictsACachedReply() throws IOException {
+        startProxy("");
+        group.getReplicas().forEach(SimulatedReplica::cutPower);
+        gateways.values().forEach(SimulatedProcess::kill);
+        startGateway("g1");
+        runForMs(12_000);
+        scada = connectMaster("g1");
+        outstation.active.sendAsdu("0301 0300 0500 030000 02");
+        runForMs(100);
+        group.getReplicas().forEach(SimulatedReplica::start);
+        runForMs(5_000);
+
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        assertThat(getState().getPointStatus("EARTH").reading()).isEqualTo(Reading.UNCONFIRMED);
+    }
+
+    @Test
+    void scadaCannotConnectWhileTheOutstationDoesNotConfirmStartdt() throws IOException {
+        startProxy("");
+        rtuProcess.pause();
+        runForMs(10_000);
+
+        assertThat(List.of(connectMaster("g1"), connectMaster("g2"))).noneMatch(LinkEnd::isStarted);
     }
 
     @Test
