@@ -39,31 +39,39 @@ final class HintedSolver implements FormulaSolver {
 
     @Override
     public Solution solveFormula(Formula formula, Bounds bounds, Budget budget) {
+        if (hints.isClosed()) {
+            throw new MissingHintException();
+        }
         Workspace workspace = budget.getWorkspace();
         Facts facts = bounds.getWorlds().getFacts();
         SearchHints.Key key = SearchHints.Key.of(formula, facts);
-        List<Solution> candidates = hints.getSolutions(facts.getModel(), key);
-        int index = useCounts.addTo(key, 1);
-        Solution hint = index < candidates.size() ? checkHint(candidates.get(index), formula, bounds, workspace) : null;
-        if (hint != null) {
-            return hint;
+        var occurrence = new SearchHints.Occurrence(facts.getModel(), key, useCounts.addTo(key, 1));
+        SearchHints.Hint hint = hints.findHint(occurrence);
+        Solution checked = hint == null ? null : checkHint(hint, formula, bounds, budget);
+        if (checked != null) {
+            return checked;
         }
         boolean isShortened = remainingSteps < budget.getStepLimit();
         Budget allowance = new Budget(workspace, Math.min(remainingSteps, budget.getStepLimit()));
         Solution solution = SEARCHING.solveFormula(formula, bounds, allowance);
         remainingSteps -= allowance.getUsedSteps();
-        if (isShortened && solution instanceof Solution.Undecided && !acceptsUndecided) {
+        if (!isShortened || !(solution instanceof Solution.Undecided)) {
+            hints.putHint(occurrence, new SearchHints.Hint(solution, budget.getStepLimit()));
+        } else if (!acceptsUndecided) {
             throw new MissingHintException();
         }
         return solution;
     }
 
-    /** Returns null if {@code hint} is not true of {@code formula}. A search that failed on a worker is not repeated. */
-    private static @Nullable Solution checkHint(Solution hint, Formula formula, Bounds bounds, Workspace workspace) {
-        return switch (hint) {
-            case Solution.Undecided undecided -> undecided;
+    /** Returns null if {@code hint} is not true of {@code formula}. A failed search is repeated only with a far larger budget. */
+    private static @Nullable Solution checkHint(SearchHints.Hint hint, Formula formula, Bounds bounds, Budget budget) {
+        Workspace workspace = budget.getWorkspace();
+        return switch (hint.solution()) {
+            case Solution.Undecided undecided -> hint.stepLimit() >= budget.getStepLimit() / 4 ? undecided : null;
             case Solution.Proof(List<Step> steps) ->
-                ProofChecker.checkProof(formula, bounds.getWorlds(), steps, workspace.traversal()) ? hint : null;
+                ProofChecker.checkProof(formula, bounds.getWorlds(), steps, workspace.traversal())
+                        ? hint.solution()
+                        : null;
             case Solution.Witness witness -> {
                 IntList activePoints = listUncertainPoints(
                         witness.activePoints(), bounds.getWorlds().getFacts());

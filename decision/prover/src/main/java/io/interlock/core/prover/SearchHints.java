@@ -7,25 +7,27 @@ import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.topology.TopologyState;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of each search of one request on a worker's copy of the state. They are untrusted, and may be outdated or
- * belong to another formula with the same key: {@link HintedSolver} checks each one before it is used. Immutable.
+ * The latest result of each search of one request, on any copy of the state. They are untrusted, and may be outdated or
+ * belong to another formula with the same key: {@link HintedSolver} checks each one before it is used. Thread-safe.
  */
 public final class SearchHints {
-    /** A worker reaches this in about 120 ms. */
     private static final long WORKER_STEP_LIMIT = 1_500_000;
 
-    public static final SearchHints NONE = new SearchHints(null, Map.of());
+    private final Map<Occurrence, Hint> hints = new ConcurrentHashMap<>();
+    private volatile boolean isClosed;
 
-    private final @Nullable GridModel model;
-    private final Map<Key, List<Solution>> solutionsByKey;
+    /** The search with {@code key} that follows {@code index} others with it in a check. Another model has other nodes. */
+    record Occurrence(GridModel model, Key key, int index) {}
+
+    /** The result of a search with {@code stepLimit}. */
+    record Hint(Solution solution, long stepLimit) {}
 
     /** Identifies a search across copies of the state. A formula has functions, and so no equality of its own. */
     record Key(int formulaHash, long checkVersion, int replacedKey, Facts.Substitution substitution) {
@@ -54,34 +56,33 @@ public final class SearchHints {
         }
     }
 
-    private SearchHints(@Nullable GridModel model, Map<Key, List<Solution>> solutionsByKey) {
-        this.model = model;
-        this.solutionsByKey = solutionsByKey;
-    }
-
-    /** Runs {@code check} on {@code state} up to the work limit of a worker, and returns what its searches found. */
-    public static SearchHints recordSearches(TopologyState state, Runnable check) {
-        Map<Key, List<Solution>> solutionsByKey = new HashMap<>();
-        FormulaSolver recorder = (formula, bounds, budget) -> {
-            Solution solution = FormulaSolver.SEARCHING.solveFormula(formula, bounds, budget);
-            solutionsByKey
-                    .computeIfAbsent(Key.of(formula, bounds.getWorlds().getFacts()), key -> new ArrayList<>())
-                    .add(solution);
-            return solution;
-        };
+    /** Runs {@code check} on {@code state} up to the work limit of a worker, and adds each result as it is found. */
+    public void recordSearches(TopologyState state, Runnable check) {
         try {
-            state.getWorkspace().runWith(recorder, WORKER_STEP_LIMIT, () -> {
+            state.getWorkspace().runWith(new HintedSolver(this, WORKER_STEP_LIMIT, false), WORKER_STEP_LIMIT, () -> {
                 check.run();
-                return solutionsByKey;
+                return this;
             });
-        } catch (WorkMeter.LimitExceededException | InvalidInputException e) {
+        } catch (WorkMeter.LimitExceededException | HintedSolver.MissingHintException | InvalidInputException e) {
             // The results so far remain useful, and the state thread decides whether to reject the request.
         }
-        return new SearchHints(state.getModel(), solutionsByKey);
     }
 
-    /** Returns the results for {@code key} in the order of their searches. Those of another model name other nodes. */
-    List<Solution> getSolutions(GridModel currentModel, Key key) {
-        return currentModel.equals(model) ? solutionsByKey.getOrDefault(key, List.of()) : List.of();
+    /** Ends {@link #recordSearches} before its next search, because the request is answered. */
+    public void close() {
+        isClosed = true;
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    @Nullable
+    Hint findHint(Occurrence occurrence) {
+        return hints.get(occurrence);
+    }
+
+    void putHint(Occurrence occurrence, Hint hint) {
+        hints.put(occurrence, hint);
     }
 }

@@ -30,6 +30,7 @@ import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.prover.ProofSearch;
 import io.interlock.core.prover.SearchHints;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -445,10 +446,16 @@ public final class InterlockState {
     }
 
     /** Runs the searches of {@code submission} at this version, for a {@link Decider} at a later one. It decides nothing. */
-    public SearchHints searchHints(Submission submission, ArchiveLookup archive) {
-        return SearchHints.recordSearches(
+    public void searchHints(Submission submission, ArchiveLookup archive, SearchHints hints) {
+        hints.recordSearches(
                 getTopology(),
                 () -> RequestRouter.answerRequest(new DecisionContext(this, archive, logTimeMs, 0), submission));
+    }
+
+    /** Brings the caches of {@link #searchHints} up to this version, so that a later request need not. */
+    public void updateSearchCaches() {
+        TopologyState topology = getTopology();
+        topology.getKernel().updateIndex(ruleModes, new ProofSearch(topology.getWorkspace(), Integer.MAX_VALUE));
     }
 
     /** Returns a checker with this state's rule modes and tags on {@code topology}, such as a modified copy. */

@@ -10,6 +10,8 @@ import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.workers.StateWorkers;
 import io.interlock.transport.Cancellable;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,22 +30,30 @@ final class HardRequests {
     /** From the arrival of a request to its last attempt. It leaves time for a commit within the 250 ms. */
     static final long MAX_SEARCH_TIME_MS = 180;
 
+    /** Also for a request that has waited long for its first attempt. */
+    private static final long MIN_SEARCH_TIME_MS = 30;
+
     /** A search is repeated if the state has changed under its results. */
     private static final int MAX_SEARCH_COUNT = 4;
 
     private final ReplicaContext context;
     private final StateWorkers workers;
+    private final AppendPipeline pipeline;
     private final BiPredicate<QueuedRequest, SearchAttempt> decider;
     private final Consumer<QueuedRequest> repetitionHandler;
     private final Map<Submission, Search> searchBySubmission = new HashMap<>();
 
+    /** The timeout bounds it, because each request first takes the state thread's whole work limit. */
+    private final List<Search> waitingSearches = new ArrayList<>();
+
+    private final List<Search> runningSearches = new ArrayList<>();
+
     private static final class Search {
         final QueuedRequest request;
         final List<QueuedRequest> repetitions = new ArrayList<>();
-        SearchHints hints = SearchHints.NONE;
+        final SearchHints hints = new SearchHints();
         Cancellable timeout = () -> {};
         int searchCount;
-        volatile boolean isDone;
 
         Search(QueuedRequest request) {
             this.request = request;
@@ -59,10 +69,12 @@ final class HardRequests {
     HardRequests(
             ReplicaContext context,
             StateWorkers workers,
+            AppendPipeline pipeline,
             BiPredicate<QueuedRequest, SearchAttempt> decider,
             Consumer<QueuedRequest> repetitionHandler) {
         this.context = context;
         this.workers = workers;
+        this.pipeline = pipeline;
         this.decider = decider;
         this.repetitionHandler = repetitionHandler;
     }
@@ -78,49 +90,68 @@ final class HardRequests {
         context.metrics().hardRequests().increment();
         Search search = new Search(request);
         searchBySubmission.put(request.submission(), search);
-        long remainingMs = Math.max(0, request.arrivalLogTimeMs() + MAX_SEARCH_TIME_MS - logTimeMs);
+        long remainingMs = Math.max(MIN_SEARCH_TIME_MS, request.arrivalLogTimeMs() + MAX_SEARCH_TIME_MS - logTimeMs);
         search.timeout = context.getLoop().schedule(MILLISECONDS.toNanos(remainingMs), () -> makeAttempt(search, true));
-        startSearch(search);
+        queueSearch(search);
     }
 
     /** Drops all requests without an answer, as the end of a term does. */
     void close() {
-        searchBySubmission.values().forEach(HardRequests::endSearch);
+        searchBySubmission.values().forEach(this::endSearch);
         searchBySubmission.clear();
     }
 
-    private void startSearch(Search search) {
-        search.searchCount++;
-        // The workers get their entries from that thread, so they then have every entry that is committed now.
-        context.committed().execute(() -> {
-            if (!workers.submitTask(state -> runSearch(search, state))) {
-                context.getLoop().execute(() -> makeAttempt(search, true));
-            }
-        });
+    private void queueSearch(Search search) {
+        if (!search.hints.isClosed()) {
+            waitingSearches.add(search);
+            startSearches();
+        }
     }
 
-    private void runSearch(Search search, InterlockState state) {
-        if (!search.isDone) {
-            SearchHints hints = findHints(search.request.submission(), state);
-            context.getLoop().execute(() -> {
-                search.hints = hints;
-                makeAttempt(search, search.searchCount == MAX_SEARCH_COUNT);
+    /** Urgent requests come first, then those of the users with the fewest running searches, then the oldest. */
+    private void startSearches() {
+        while (!waitingSearches.isEmpty() && runningSearches.size() < workers.getWorkerCount()) {
+            Search search = Collections.min(
+                    waitingSearches,
+                    Comparator.<Search, Boolean>comparing(waiting -> !waiting.request.isUrgent())
+                            .thenComparingLong(waiting -> countRunningSearches(
+                                    waiting.request.submission().user())));
+            waitingSearches.remove(search);
+            runningSearches.add(search);
+            search.searchCount++;
+            // The workers get their entries from that thread, so they then have every entry that is committed now.
+            context.committed().execute(() -> {
+                if (!workers.submitTask(state -> runSearch(search, state))) {
+                    context.getLoop().execute(() -> finishSearch(search));
+                }
             });
         }
     }
 
-    private SearchHints findHints(Submission submission, InterlockState state) {
+    private long countRunningSearches(String user) {
+        return runningSearches.stream()
+                .filter(search -> search.request.submission().user().equals(user))
+                .count();
+    }
+
+    private void runSearch(Search search, InterlockState state) {
         try {
-            return state.searchHints(submission, context.committed().getRecords());
+            state.searchHints(search.request.submission(), context.committed().getRecords(), search.hints);
         } catch (RuntimeException e) {
             context.metrics().sequencerErrors().increment();
             LOGGER.error("A worker's search ended with an unexpected exception", e);
-            return SearchHints.NONE;
         }
+        context.getLoop().execute(() -> finishSearch(search));
+    }
+
+    private void finishSearch(Search search) {
+        runningSearches.remove(search);
+        startSearches();
+        makeAttempt(search, search.searchCount == MAX_SEARCH_COUNT);
     }
 
     private void makeAttempt(Search search, boolean isLast) {
-        if (search.isDone) {
+        if (search.hints.isClosed()) {
             return;
         }
         if (decider.test(search.request, SearchAttempt.withHints(search.hints, isLast))) {
@@ -129,12 +160,14 @@ final class HardRequests {
             search.repetitions.forEach(repetitionHandler);
         } else {
             context.metrics().repeatedSearches().increment();
-            startSearch(search);
+            // Until then, the workers lack the entry that has outdated the hints.
+            pipeline.runAfterCommit(() -> queueSearch(search));
         }
     }
 
-    private static void endSearch(Search search) {
-        search.isDone = true;
+    private void endSearch(Search search) {
+        search.hints.close();
         search.timeout.cancel();
+        waitingSearches.remove(search);
     }
 }

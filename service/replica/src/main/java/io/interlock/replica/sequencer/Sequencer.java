@@ -74,7 +74,7 @@ public final class Sequencer {
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
         receipts = new ReceiptPrefetcher(
                 speculative.getRecords()::findReceipt, context.environment().backgroundExecutor());
-        hardRequests = new HardRequests(context, workers, this::resumeRequest, this::handleRequest);
+        hardRequests = new HardRequests(context, workers, pipeline, this::resumeRequest, this::handleRequest);
         speculative.startTerm(incarnation);
         pipeline.appendOpenBatch();
     }

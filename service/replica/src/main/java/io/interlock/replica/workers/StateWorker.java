@@ -19,11 +19,16 @@ import org.slf4j.LoggerFactory;
 final class StateWorker {
     private static final Logger LOGGER = LoggerFactory.getLogger(StateWorker.class);
 
+    /** Hard requests come in series, so a worker keeps its caches current for this many entries after a task. */
+    private static final int CACHE_UPDATE_ENTRY_COUNT = 5_000;
+
     private final Executor thread;
     private final ReplicaMetrics metrics;
     private final BiConsumer<String, Throwable> fatalErrorHandler;
     private final AtomicInteger pendingEntryCount = new AtomicInteger();
+    private final AtomicInteger pendingTaskCount = new AtomicInteger();
     private @Nullable InterlockState state;
+    private long cacheUpdateEndVersion;
 
     /** {@code verifier} is the worker that checks {@code decision}, the one in {@code entry}; both may be null. */
     record Assignment(
@@ -58,15 +63,37 @@ final class StateWorker {
                 if (equals(assignment.verifier())) {
                     verifyDecision(current, assignment.entry(), Objects.requireNonNull(assignment.decision()));
                 }
-                current.applyEntry(assignment.entry(), assignment.entry().term());
+                if (!current.applyEntry(assignment.entry(), assignment.entry().term())
+                        .applied()) {
+                    throw new IllegalStateException("the next entry does not follow version " + current.getVersion());
+                }
             }
-            pendingEntryCount.addAndGet(-assignments.size());
+            if (pendingEntryCount.addAndGet(-assignments.size()) == 0 && current.getVersion() < cacheUpdateEndVersion) {
+                updateCaches(current);
+            }
         });
     }
 
     /** Runs {@code task}, which must neither throw nor apply an entry, behind the entries that were enqueued. */
     void runTask(Consumer<InterlockState> task) {
-        enqueueWork(() -> task.accept(Objects.requireNonNull(state)));
+        pendingTaskCount.incrementAndGet();
+        enqueueWork(() -> {
+            InterlockState current = Objects.requireNonNull(state);
+            pendingTaskCount.decrementAndGet();
+            cacheUpdateEndVersion = current.getVersion() + CACHE_UPDATE_ENTRY_COUNT;
+            task.accept(current);
+        });
+    }
+
+    /** A fault of the prover must not stop the replica. */
+    private void updateCaches(InterlockState current) {
+        try {
+            current.updateSearchCaches();
+        } catch (RuntimeException e) {
+            cacheUpdateEndVersion = 0;
+            metrics.sequencerErrors().increment();
+            LOGGER.error("A worker could not update its caches", e);
+        }
     }
 
     private void enqueueWork(Runnable work) {
@@ -79,9 +106,9 @@ final class StateWorker {
         });
     }
 
-    /** A mismatch raises an alert; the logged outcome stands. */
+    /** A mismatch raises an alert; the logged outcome stands. A new leader's requests do not wait for this. */
     private void verifyDecision(InterlockState predecessor, LogEntry entry, Decision decision) {
-        if (!DecisionVerifier.canReplayDecision(predecessor, decision)) {
+        if (pendingTaskCount.get() > 0 || !DecisionVerifier.canReplayDecision(predecessor, decision)) {
             metrics.unverifiedDecisions().increment();
             return;
         }

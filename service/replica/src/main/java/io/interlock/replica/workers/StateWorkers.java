@@ -50,6 +50,10 @@ public final class StateWorkers {
                 .toList();
     }
 
+    public int getWorkerCount() {
+        return workers.size();
+    }
+
     /** Excludes the decisions of {@code term}, in which this replica leads, from verification. */
     public synchronized void setOwnTerm(long term) {
         ownTerm = term;

@@ -40,7 +40,8 @@ class TwoTierTest {
             } else if (event instanceof Trace.Request request
                     && SearchAttempt.FIRST.runCheck(leader, () -> decideRequest(leader, request)) == null) {
                 hardCount++;
-                SearchHints hints = SearchHints.recordSearches(worker, () -> decideRequest(worker, request));
+                SearchHints hints = new SearchHints();
+                hints.recordSearches(worker, () -> decideRequest(worker, request));
                 Verdict verdict =
                         SearchAttempt.withHints(hints, false).runCheck(leader, () -> decideRequest(leader, request));
                 if (verdict != null) {
