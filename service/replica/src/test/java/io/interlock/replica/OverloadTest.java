@@ -74,9 +74,9 @@ class OverloadTest {
         List<CompletableFuture<Resource>> openings = submitCommands(leader, "bob", Action.OPEN, 300);
 
         assertThat(awaitFailures(openings)).isEmpty();
-        // Of the closings, 100 are decided in time, and 16 once the backlog fits in one pass.
+        // Of the closings, 100 are decided in time.
         assertThat(awaitFailures(closings))
-                .hasSizeBetween(180, 190)
+                .hasSizeBetween(195, 205)
                 .containsOnly("OVERLOADED: The request waited more than 200 ms at the leader");
     }
 
@@ -96,6 +96,17 @@ class OverloadTest {
                 .containsOnly("OVERLOADED: The request waited more than 25 ms at the leader");
         assertThat(awaitFailures(submitCommands(leader, "alice", Action.CLOSE, 190)))
                 .isEmpty();
+    }
+
+    @Test
+    void shedsTheBacklogOfAUserWithoutWaitingForItsTurns() {
+        leader.setDecisionDurationMs(1);
+        List<CompletableFuture<Resource>> closings = submitCommands(leader, "alice", Action.CLOSE, 1_000);
+        submitCommands(leader, "bob", Action.OPEN, 1_500);
+        submitCommands(leader, "carol", Action.OPEN, 1_500);
+
+        assertThat(awaitFailures(closings))
+                .containsOnly("OVERLOADED: The request waited more than 200 ms at the leader");
     }
 
     @Test

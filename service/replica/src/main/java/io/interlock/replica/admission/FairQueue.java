@@ -1,9 +1,12 @@
 package io.interlock.replica.admission;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -50,6 +53,28 @@ public final class FairQueue<T> {
                 .findFirst()
                 .map(this::removeNextItem)
                 .orElse(null);
+    }
+
+    /**
+     * Removes and returns the items that are not urgent and satisfy {@code isExpired}, at most {@code maxCount}. It tests
+     * each user's items from the oldest up to the first that has not expired, and no user loses a turn.
+     */
+    public List<T> removeExpiredItems(Predicate<T> isExpired, int maxCount) {
+        List<T> expiredItems = new ArrayList<>();
+        Iterator<UserQueue<T>> queues = queueByUser.sequencedValues().reversed().iterator();
+        while (expiredItems.size() < maxCount && queues.hasNext()) {
+            UserQueue<T> queue = queues.next();
+            while (expiredItems.size() < maxCount
+                    && !queue.normalItems.isEmpty()
+                    && isExpired.test(queue.normalItems.getFirst())) {
+                expiredItems.add(queue.normalItems.removeFirst());
+            }
+            if (queue.getSize() == 0) {
+                queues.remove();
+            }
+        }
+        size -= expiredItems.size();
+        return expiredItems;
     }
 
     public int getSize() {

@@ -218,6 +218,7 @@ public final class Sequencer {
         if (isClosed) {
             return;
         }
+        shedDelayedRequests();
         long startNs = context.getLoop().getMonotonicTimeNs();
         receipts.startLookups();
         for (int count = 0;
@@ -241,19 +242,28 @@ public final class Sequencer {
         return !queue.isEmpty() && !pipeline.isFull();
     }
 
-    private void handleRequest(QueuedRequest request) {
+    /** Shedding only at a user's turn would let the backlog of a user with several requests in each round grow. */
+    private void shedDelayedRequests() {
         long nowMs = speculative.readLogTimeMs();
         long maxDelayMs = delayLimit.getLimitMs(nowMs);
-        if (answerWithoutDeciding(request) || hardRequests.deferRepetition(request)) {
-            return;
+        for (QueuedRequest request : queue.removeExpiredItems(
+                queued -> nowMs - queued.arrivalLogTimeMs() > maxDelayMs, queue.getSize() - MAX_REQUESTS_PER_PASS)) {
+            if (needsDecision(request)) {
+                shedRequest(request, "The request waited more than " + maxDelayMs + " ms at the leader");
+            }
         }
-        if (!request.isUrgent()
-                && queue.getSize() > MAX_REQUESTS_PER_PASS
-                && nowMs - request.arrivalLogTimeMs() > maxDelayMs) {
-            shedRequest(request, "The request waited more than " + maxDelayMs + " ms at the leader");
-        } else if (!decideRequest(request, SearchAttempt.FIRST)) {
+    }
+
+    private void handleRequest(QueuedRequest request) {
+        long nowMs = speculative.readLogTimeMs();
+        if (needsDecision(request) && !decideRequest(request, SearchAttempt.FIRST)) {
             hardRequests.addRequest(request, nowMs);
         }
+    }
+
+    /** Returns false after it has answered {@code request}, or has deferred it behind the request that it repeats. */
+    private boolean needsDecision(QueuedRequest request) {
+        return !answerWithoutDeciding(request) && !hardRequests.deferRepetition(request);
     }
 
     private boolean resumeRequest(QueuedRequest request, SearchAttempt attempt) {
