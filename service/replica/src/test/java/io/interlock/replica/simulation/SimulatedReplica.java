@@ -48,6 +48,7 @@ public final class SimulatedReplica {
     private SimulatedProcess process;
     private ReplicaEnvironment environment;
     private Replica replica;
+    private PausableExecutor worker;
     private long decisionDurationMs;
 
     SimulatedReplica(SimulatedWorld world, String id, Map<String, String> peerAddresses, List<LogObserver> observers) {
@@ -74,12 +75,25 @@ public final class SimulatedReplica {
         return process;
     }
 
+    /** Returns the thread that verifies decisions and searches for hard requests. */
+    public PausableExecutor getWorker() {
+        return worker;
+    }
+
     public SimulatedStorage getLogStorage() {
         return logStorage;
     }
 
     public ReplicaService getService() {
         return replica.getService();
+    }
+
+    public ReplicatedLog getLog() {
+        return environment.log();
+    }
+
+    public long countDecisionAttempts() {
+        return meterRegistry.get("interlock.sequencer.decision").timer().count();
     }
 
     public Archive getArchive() {
@@ -106,6 +120,7 @@ public final class SimulatedReplica {
             return;
         }
         process = world.startProcess(id);
+        worker = new PausableExecutor(process);
         Network network = process.createNetwork(new Identity(Identity.Role.REPLICA, id));
         Executor diskExecutor = logStorage.createExecutor(process);
         RandomGenerator random = world.createRandom();
@@ -126,7 +141,7 @@ public final class SimulatedReplica {
                 process,
                 diskExecutor,
                 diskExecutor,
-                List.of(process),
+                List.of(worker),
                 network,
                 new ObservedLog(process, log, observers),
                 new Archive(archiveStore),
