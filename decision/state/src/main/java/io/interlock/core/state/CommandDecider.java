@@ -163,6 +163,7 @@ final class CommandDecider {
         if (permit.state() != PermitState.ISSUED) {
             return createAnswer(user, request, command, List.of(explainState(permit)), null);
         }
+        new OrderDecider(context, user).requireApprovedStep(permit);
         List<Reason> reasons = new ArrayList<>(checkSectionVersions(tracked.record(), command));
         Verdict verdict = checker.recheckPermit(permit, tracked.record().overriddenReasons());
         reasons.addAll(applyOverride(verdict, tracked.record().overriddenReasons()));

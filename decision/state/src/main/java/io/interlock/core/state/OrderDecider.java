@@ -1,5 +1,6 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.Permit;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
@@ -103,6 +104,15 @@ public final class OrderDecider {
                     "Step %d of order %s is refused. %s".formatted(index + 1, order.id(), obstacle));
         }
         return command;
+    }
+
+    /** Rejects the dispatch of the ISSUED {@code permit} while the approval of its order does not count. */
+    void requireApprovedStep(Permit permit) {
+        Permit.Step step = permit.orderStep();
+        SwitchingOrder order = step == null ? null : orders.findActiveOrder(step.orderId());
+        if (order != null) {
+            requireValidApproval(order);
+        }
     }
 
     private SwitchingOrder createOrder(OrderRequest.CreateOrder request) {

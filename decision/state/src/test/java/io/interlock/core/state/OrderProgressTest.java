@@ -111,6 +111,15 @@ class OrderProgressTest extends AbstractOrderTest {
     }
 
     @Test
+    void keepsAWithdrawalThroughAnAutoReclose() {
+        interlock.changePoint("Q1", PointValue.CLOSED, PointValue.OPEN);
+        releaseSwitch("Q1", true);
+        interlock.changePoint("Q1", PointValue.CLOSED, PointValue.OPEN);
+
+        assertRejected("alice", createStep(startClosing("Q1"), "Q1", CLOSE), "conductor down");
+    }
+
+    @Test
     void stopsWhenABreakerThatItHasYetToCloseTrips() {
         interlock.changePoint("Q2", PointValue.CLOSED);
         String id = startClosing("Q1", "Q2");

@@ -1,5 +1,6 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.Request;
 import static io.interlock.core.model.Action.CLOSE;
 import static io.interlock.core.model.Action.OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -125,6 +126,22 @@ class SwitchingOrderTest extends AbstractOrderTest {
         assertRejected("alice", createStep(id, "Q2", CLOSE), "approver 'carol' is disabled");
         interlock.submitRequest("chief", new OrderRequest.ApproveOrder(null, id));
         runStep("alice", createStep(id, "Q2", CLOSE));
+        assertThat(getOrder(id).state()).isEqualTo(State.COMPLETED);
+    }
+
+    @Test
+    void dispatchesAnIssuedStepOnlyWhileTheApprovalCounts() {
+        String id = createOrder(true, List.of(), "Q1");
+        interlock.submitRequest("bob", new OrderRequest.ApproveOrder(null, id));
+        startOrder(id);
+        Decision issued = (Decision)
+                interlock.submitRequest("alice", new Request.Command("step", "Q1", CLOSE, false, null, false, id));
+        Request dispatch = new Request.Dispatch("dispatch", issued.permit().id());
+
+        disableUser("bob");
+        assertRejected("alice", dispatch, "approver 'bob' is disabled");
+        interlock.submitRequest("carol", new OrderRequest.ApproveOrder(null, id));
+        interlock.executeInField((Decision) interlock.submitRequest("alice", dispatch));
         assertThat(getOrder(id).state()).isEqualTo(State.COMPLETED);
     }
 

@@ -118,7 +118,8 @@ public final class OrderTracker {
 
     private void applyMovement(Movement movement) {
         SwitchMark mark = table.getMark(movement.device());
-        if (mark.withdrawal() != null) {
+        // An auto-reclose or a trip is no evidence that the cause of a withdrawal has ended.
+        if (mark.withdrawal() != null && movement.user() != null) {
             table.storeMark(mark.withWithdrawal(null));
         }
         table.getStepIndices(movement.device())

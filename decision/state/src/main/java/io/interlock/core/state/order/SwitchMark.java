@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What orders need to know of a switch's past.
  *
- * @param withdrawal the withdrawal of its release, until it moves or is released again
+ * @param withdrawal the withdrawal of its release, until a command moves it or it is released again
  * @param approvedMove its last movement by an order, if that order had an approver
  */
 public record SwitchMark(
