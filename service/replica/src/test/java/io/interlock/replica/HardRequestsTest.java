@@ -63,7 +63,8 @@ class HardRequestsTest {
             @Override
             public void onAppend(String replicaId, LogEntry entry) {
                 if (entry.content() instanceof EntryContent.Answer answer) {
-                    appends.add(new Append(replicaId, answer.receipt().submission().request().requestId()));
+                    appends.add(new Append(
+                            replicaId, answer.receipt().submission().request().requestId()));
                 }
             }
         });
@@ -96,7 +97,9 @@ class HardRequestsTest {
 
         drainWorker();
 
-        assertThat(calls).map(CompletableFuture::resultNow).containsOnly(calls.getFirst().resultNow());
+        assertThat(calls)
+                .map(CompletableFuture::resultNow)
+                .containsOnly(calls.getFirst().resultNow());
         assertThat(appends).hasSize(1);
         assertThat(countHardRequests()).isOne();
     }
@@ -156,7 +159,8 @@ class HardRequestsTest {
 
     @Test
     void answersEachRequestOnceWhileAllWorkersAreBusy() {
-        List<String> keys = IntStream.range(0, 12).mapToObj(index -> "key" + index).toList();
+        List<String> keys =
+                IntStream.range(0, 12).mapToObj(index -> "key" + index).toList();
         List<CompletableFuture<Resource>> calls =
                 keys.stream().map(key -> submitEarth(follower, key, "crew")).toList();
 

@@ -34,6 +34,7 @@ import io.interlock.core.prover.ProofSearch;
 import io.interlock.core.prover.SearchHints;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import io.interlock.core.state.order.OrderContext;
 import io.interlock.core.state.order.OrderTable;
 import io.interlock.core.state.supervision.Commissioning;
 import io.interlock.core.state.supervision.OpenSwitches;
@@ -60,7 +61,7 @@ import org.jspecify.annotations.Nullable;
  * The replicated state: a deterministic function of the applied log entries. It is not thread-safe, even for reads, so
  * each thread needs its own {@link #copy}. The model, the user directory and all returned records are immutable.
  */
-public final class InterlockState {
+public final class InterlockState implements OrderContext {
     final ModelCache models;
     QuotaTable<RuleOverride> overrides = new QuotaTable<>(
             new TimedTable<>(RuleOverride::id, RuleOverride::expiresAtLogTimeMs),
@@ -223,6 +224,7 @@ public final class InterlockState {
         return formatLevel;
     }
 
+    @Override
     public GridModel getModel() {
         return getTables().grid().getModel();
     }
@@ -241,6 +243,7 @@ public final class InterlockState {
     }
 
     /** Returns the live topology, which the caller must not modify. */
+    @Override
     public TopologyState getTopology() {
         return getTables().grid().getTopology();
     }
@@ -289,6 +292,7 @@ public final class InterlockState {
         return getTables().permits().size();
     }
 
+    @Override
     public @Nullable Permit findOutstandingPermit(String permitId) {
         TrackedPermit tracked = getTables().permits().findPermit(permitId);
         return tracked == null ? null : tracked.getPermit();
@@ -311,6 +315,7 @@ public final class InterlockState {
         return overrides.getValues();
     }
 
+    @Override
     public OrderTable getOrders() {
         return orders;
     }
@@ -339,11 +344,13 @@ public final class InterlockState {
     }
 
     /** Returns the last movement of the switch {@code device}, or null if none was seen. */
+    @Override
     public @Nullable Movement findLastMovement(int device) {
         return getSupervision().findLastMovement(device);
     }
 
     /** Returns null unless {@code device} has tripped or is switched off. */
+    @Override
     public @Nullable OpenSwitch findOpenSwitch(int device) {
         return OpenSwitches.findOpenSwitch(
                 getSupervision(),
@@ -432,6 +439,7 @@ public final class InterlockState {
         return users.getUsers();
     }
 
+    @Override
     public @Nullable User findUser(String name) {
         return users.findUser(name);
     }

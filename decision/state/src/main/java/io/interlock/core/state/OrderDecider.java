@@ -1,7 +1,7 @@
 package io.interlock.core.state;
 
-import io.interlock.core.api.Permit;
 import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Permit;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Request.OrderRequest;

@@ -1,6 +1,5 @@
 package io.interlock.core.state;
 
-import io.interlock.core.api.Request;
 import static io.interlock.core.model.Action.CLOSE;
 import static io.interlock.core.model.Action.OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.Request;
 import io.interlock.core.api.Request.OrderRequest;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.SwitchingOrder;

@@ -3,7 +3,6 @@ package io.interlock.core.state.order;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.SwitchingOrder.State;
-import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.table.Transaction;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class OrderPoller {
     private static final long POLL_INTERVAL_MS = 100;
 
-    private final InterlockState state;
+    private final OrderContext state;
     private final OrderTable table;
     private final Transaction transaction;
     /** By age. They are listed once, however many orders the entry ends. */
     private @Nullable List<String> waitingIds;
 
-    public OrderPoller(InterlockState state, Transaction transaction) {
+    public OrderPoller(OrderContext state, Transaction transaction) {
         this.state = state;
         this.transaction = transaction;
         table = state.getOrders();

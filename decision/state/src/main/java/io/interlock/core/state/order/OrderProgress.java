@@ -4,7 +4,6 @@ import io.interlock.core.api.Movement;
 import io.interlock.core.api.OrderStep;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.model.Action;
-import io.interlock.core.state.InterlockState;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class OrderProgress {
     private static final int NONE = -1;
 
-    private final InterlockState state;
+    private final OrderContext state;
     private final SwitchingOrder order;
     private final long wallTimeMs;
     private List<OrderStep> steps;
     private boolean isChanged;
     private int nextIndex;
 
-    OrderProgress(InterlockState state, SwitchingOrder order, long wallTimeMs) {
+    OrderProgress(OrderContext state, SwitchingOrder order, long wallTimeMs) {
         this.state = state;
         this.order = order;
         this.wallTimeMs = wallTimeMs;

@@ -11,7 +11,6 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.supervision.OpenSwitches;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +27,7 @@ public final class OrderRules {
     private OrderRules() {}
 
     /** Returns the index of the first pending step whose device is not at rest in its target position, or the step count. */
-    public static int findNextStep(InterlockState state, SwitchingOrder order) {
+    public static int findNextStep(OrderContext state, SwitchingOrder order) {
         int index = order.completedStepCount();
         while (index < order.stepCount() && isDone(state, order.steps().get(index))) {
             index++;
@@ -37,14 +36,14 @@ public final class OrderRules {
     }
 
     /** Returns the step that a permit for the order {@code orderId} is for, or null without an order. */
-    public static Permit.@Nullable Step findPermitStep(InterlockState state, @Nullable String orderId) {
+    public static Permit.@Nullable Step findPermitStep(OrderContext state, @Nullable String orderId) {
         return orderId == null
                 ? null
                 : new Permit.Step(orderId, findNextStep(state, state.getOrders().getActiveOrder(orderId)) + 1);
     }
 
     /** Returns the outstanding permits that name {@code order}. */
-    public static List<Permit> listOutstandingPermits(InterlockState state, SwitchingOrder order) {
+    public static List<Permit> listOutstandingPermits(OrderContext state, SwitchingOrder order) {
         return order.steps().stream()
                 .limit(order.completedStepCount() + 1L)
                 .mapToInt(step -> findSwitch(state, step.device()))
@@ -58,7 +57,7 @@ public final class OrderRules {
                 .toList();
     }
 
-    static boolean isDone(InterlockState state, OrderStep step) {
+    static boolean isDone(OrderContext state, OrderStep step) {
         if (step.completion() != null) {
             return true;
         }
@@ -71,7 +70,7 @@ public final class OrderRules {
 
     /** Returns the completion of the pending {@code step}, whose device is in its target position at {@code wallTimeMs}. */
     static OrderStep.Completion createCompletion(
-            InterlockState state, SwitchingOrder order, OrderStep step, long wallTimeMs) {
+            OrderContext state, SwitchingOrder order, OrderStep step, long wallTimeMs) {
         Movement movement = state.findLastMovement(findSwitch(state, step.device()));
         return movement != null && movement.networkVersion() > order.startVersion()
                 ? new OrderStep.Completion(movement.wallTimeMs(), true, movement.user(), false)
@@ -79,7 +78,7 @@ public final class OrderRules {
     }
 
     /** Returns a sentence on why no order may close {@code device}, or null if one may. */
-    public static @Nullable String findCloseObstacle(InterlockState state, int device) {
+    public static @Nullable String findCloseObstacle(OrderContext state, int device) {
         OpenSwitch opening = state.findOpenSwitch(device);
         if (opening == null) {
             return null;
@@ -104,7 +103,7 @@ public final class OrderRules {
      * Returns a sentence on why the approval of the active {@code order} no longer counts, or null. The approver needs
      * authority for all steps before the start, and then for the next one.
      */
-    public static @Nullable String findApprovalDefect(InterlockState state, SwitchingOrder order) {
+    public static @Nullable String findApprovalDefect(OrderContext state, SwitchingOrder order) {
         User approver = order.approver() == null ? null : state.findUser(order.approver());
         if (approver == null) {
             return null;
@@ -149,7 +148,7 @@ public final class OrderRules {
      * Returns {@code order} with an interruption on each completed step whose device has since left its position. Only an
      * order in progress records that by itself.
      */
-    public static SwitchingOrder markDepartures(InterlockState state, SwitchingOrder order) {
+    public static SwitchingOrder markDepartures(OrderContext state, SwitchingOrder order) {
         List<OrderStep> steps = new ArrayList<>(order.steps());
         Set<String> seenDevices = new HashSet<>();
         for (int index = steps.size() - 1; index >= 0; index--) {
@@ -169,7 +168,7 @@ public final class OrderRules {
         return order.withSteps(List.copyOf(steps), order.completedStepCount());
     }
 
-    static OrderStep.Interruption describeDeparture(InterlockState state, Movement movement) {
+    static OrderStep.Interruption describeDeparture(OrderContext state, Movement movement) {
         String name = state.getModel().describePoint(findSwitch(state, movement.device()));
         String message = isTrip(state, movement)
                 ? "The " + name + " tripped."
@@ -181,13 +180,13 @@ public final class OrderRules {
         return new OrderStep.Interruption(movement.wallTimeMs(), message, null);
     }
 
-    static boolean isTrip(InterlockState state, Movement movement) {
+    static boolean isTrip(OrderContext state, Movement movement) {
         SwitchKind kind = state.getModel().getSwitchKind(findSwitch(state, movement.device()));
         return OpenSwitches.isTrip(kind, movement);
     }
 
     /** A model update may have removed the switch {@code id}, or given its id to a sensor. */
-    static int findSwitch(InterlockState state, String id) {
+    static int findSwitch(OrderContext state, String id) {
         int point = state.getModel().getPoints().findIndex(id);
         return point != IdIndex.ABSENT && state.getModel().isSwitch(point) ? point : IdIndex.ABSENT;
     }

@@ -13,7 +13,6 @@ import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.SwitchingOrder.State;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.table.PermitTable;
 import io.interlock.core.state.table.Transaction;
 import java.util.ArrayDeque;
@@ -34,7 +33,7 @@ public final class OrderTracker {
     /** Each event lists the remaining prerequisites, so one for each of n prerequisites would archive O(n^2) ids. */
     private static final int MAX_PREREQUISITES_PER_EVENT = 10;
 
-    private final InterlockState state;
+    private final OrderContext state;
     private final OrderTable table;
     private final PermitTable permits;
     private final Transaction transaction;
@@ -42,7 +41,7 @@ public final class OrderTracker {
     /** The orders of which this entry has completed a prerequisite. */
     private final Set<String> releasedIds = new LinkedHashSet<>();
 
-    public OrderTracker(InterlockState state, PermitTable permits, Transaction transaction) {
+    public OrderTracker(OrderContext state, PermitTable permits, Transaction transaction) {
         this.state = state;
         this.permits = permits;
         this.transaction = transaction;

@@ -1,0 +1,30 @@
+package io.interlock.core.state.order;
+
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.User;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.topology.TopologyState;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the replicated state that orders depend on. */
+public interface OrderContext {
+    GridModel getModel();
+
+    TopologyState getTopology();
+
+    OrderTable getOrders();
+
+    @Nullable
+    Permit findOutstandingPermit(String permitId);
+
+    @Nullable
+    Movement findLastMovement(int device);
+
+    @Nullable
+    OpenSwitch findOpenSwitch(int device);
+
+    @Nullable
+    User findUser(String name);
+}
