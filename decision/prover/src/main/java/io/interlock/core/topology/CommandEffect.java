@@ -131,12 +131,9 @@ public final class CommandEffect {
 
     /** Returns whether {@code fact} holds at {@code terminal} only with the device closed. */
     private boolean changesFact(ColorFact fact, int terminal) {
-        if (open.hasFact(fact, terminal)) {
-            return false;
-        } else if (movement.isEarthingSwitch()) {
-            return fact.features == EARTH;
-        }
-        return open.hasFact(fact, terminal == movement.node1() ? movement.node2() : movement.node1());
+        return movement.isEarthingSwitch()
+                ? fact.features == EARTH && !open.hasFact(fact, terminal)
+                : open.hasFactOnlyAt(fact, terminal == movement.node1() ? movement.node2() : movement.node1(), terminal);
     }
 
     private void addSideWithout(ColorFact fact, int terminal, ColorFact hidingFact) {

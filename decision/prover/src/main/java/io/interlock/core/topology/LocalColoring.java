@@ -1,5 +1,7 @@
 package io.interlock.core.topology;
 
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.prover.PathFinder.Outcome;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 
 import io.interlock.core.kernel.logic.Atom;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Colors single nodes, with one device in a given position.  */
 final class LocalColoring extends ColorEvidence {
+
+    private static final int FIRST_VISIT_LIMIT = 20;
 
     private final TopologyState state;
     private final WorldSet worlds;
@@ -50,7 +54,7 @@ final class LocalColoring extends ColorEvidence {
                 Int2ObjectMap<Boolean> known = values.computeIfAbsent(fact, unused -> new Int2ObjectOpenHashMap<>());
                 if (!known.containsKey(node)) {
                     PathSearch search = createGraph(fact).startSearch(createAtom(fact, node));
-                    Boolean value = search.advanceTo(Long.MAX_VALUE) == PathFinder.Outcome.FOUND;
+                    Boolean value = search.advanceTo(Long.MAX_VALUE) == Outcome.FOUND;
                     search.listReachedNodes().forEach(reached -> known.put(reached, value));
                 }
                 return known.get(node);
@@ -60,7 +64,29 @@ final class LocalColoring extends ColorEvidence {
 
     @Override
     boolean hasFact(ColorFact fact, int node) {
-        return getGraph(fact).startSearch(createAtom(fact, node)).advanceTo(Long.MAX_VALUE) == PathFinder.Outcome.FOUND;
+        return getGraph(fact).startSearch(createAtom(fact, node)).advanceTo(Long.MAX_VALUE) == Outcome.FOUND;
+    }
+
+    /**
+     * Returns whether {@code fact} holds at {@code node} and not at {@code otherNode}. To see that a live grid has no earth
+     * takes a search from all earths. A small side or a loop usually answers sooner, so three searches take turns.
+     */
+    boolean hasFactOnlyAt(ColorFact fact, int node, int otherNode) {
+        SearchGraph graph = getGraph(fact);
+        PathSearch required = graph.startSearch(createAtom(fact, node));
+        PathSearch excluded = graph.startSearch(createAtom(fact, otherNode));
+        PathSearch connection = graph.startSearch(new Atom(getFrame(fact), node, Feature.NONE, otherNode, null));
+        for (long visitLimit = FIRST_VISIT_LIMIT; ; visitLimit *= 4) {
+            Outcome atNode = required.advanceTo(visitLimit);
+            if ((atNode != Outcome.FOUND && atNode != Outcome.LIMIT_REACHED)
+                    || (fact.features == EARTH && connection.advanceTo(8 * visitLimit) == Outcome.FOUND)) {
+                return false;
+            }
+            Outcome atOtherNode = excluded.advanceTo(visitLimit);
+            if (atOtherNode == Outcome.FOUND || (atNode == Outcome.FOUND && atOtherNode != Outcome.LIMIT_REACHED)) {
+                return atOtherNode != Outcome.FOUND;
+            }
+        }
     }
 
     /** Returns the graph in which {@code fact} spreads, with the searches so far. */
