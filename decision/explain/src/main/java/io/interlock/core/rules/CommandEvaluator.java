@@ -102,7 +102,9 @@ public final class CommandEvaluator {
         if (loggedProofs != null) {
             search.enableFullPermitProofs();
         }
-        Prover prover = loggedProofs == null ? search : claim -> selectProof(claim, search, loggedProofs);
+        Prover prover = loggedProofs == null
+                ? state.getProofCache().createProver(request.command(), search)
+                : claim -> selectProof(claim, search, loggedProofs);
 
         Judgment judgment = state.getKernel().judgeCommand(request, prover);
         ReasonFactory factory = new ReasonFactory(state, movement, texts, search);

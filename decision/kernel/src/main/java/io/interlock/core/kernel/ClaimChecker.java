@@ -33,7 +33,11 @@ record ClaimChecker(Prover prover, Traversal traversal) {
     }
 
     private boolean isProven(Claim claim, Facts facts) {
-        List<Step> proof = prover.findProof(claim);
+        return checkProof(claim, facts, prover.findProof(claim))
+                || (prover.offersRetry() && checkProof(claim, facts, prover.findProof(claim)));
+    }
+
+    private boolean checkProof(Claim claim, Facts facts, List<Step> proof) {
         if (!proof.isEmpty()
                 && proof.getFirst() instanceof Step.Selection selection
                 && claim.kind().allowsSelection(selection)) {

@@ -9,6 +9,11 @@ public interface Prover {
     /** Returns a proof of {@code claim}, or an empty list. */
     List<Step> findProof(Claim claim);
 
+    /** Reports that the latest proof is invalid, and returns whether to ask for its claim again. */
+    default boolean offersRetry() {
+        return false;
+    }
+
     /** Returns whether {@code conflict}, which refuses the command, makes a search for further conflicts useless. */
     default boolean endsSearch(Claim conflict) {
         return true;

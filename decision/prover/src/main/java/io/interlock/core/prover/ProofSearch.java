@@ -78,7 +78,7 @@ public final class ProofSearch implements Prover {
                         new Budget(workspace, Math.min(stepLimit, OPTIONAL_SEARCH_STEPS)));
             case PERMIT_STILL_PASSES, NO_CONFLICT -> selectUnknownValues(claim, solveConflict(claim));
         };
-        solutions.put(new ClaimKey(claim), solution);
+        putSolution(claim, solution);
         if (claim.kind() == Claim.Kind.COMMAND_PASSES
                 && solution instanceof Solution.Witness
                 && isLocked.test(claim.rule())) {
@@ -86,6 +86,10 @@ public final class ProofSearch implements Prover {
             remainingConflictSteps = stepLimit;
         }
         return solution instanceof Solution.Proof(List<Step> steps) ? steps : List.of();
+    }
+
+    void putSolution(Claim claim, Solution solution) {
+        solutions.put(new ClaimKey(claim), solution);
     }
 
     /** After an undecided conflict, the search continues for a certain one. */

@@ -133,7 +133,8 @@ public final class CommandEffect {
     private boolean changesFact(ColorFact fact, int terminal) {
         return movement.isEarthingSwitch()
                 ? fact.features == EARTH && !open.hasFact(fact, terminal)
-                : open.hasFactOnlyAt(fact, terminal == movement.node1() ? movement.node2() : movement.node1(), terminal);
+                : open.hasFactOnlyAt(
+                        fact, terminal == movement.node1() ? movement.node2() : movement.node1(), terminal);
     }
 
     private void addSideWithout(ColorFact fact, int terminal, ColorFact hidingFact) {

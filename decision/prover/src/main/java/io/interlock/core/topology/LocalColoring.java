@@ -1,7 +1,5 @@
 package io.interlock.core.topology;
 
-import io.interlock.core.kernel.network.Feature;
-import io.interlock.core.prover.PathFinder.Outcome;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 
 import io.interlock.core.kernel.logic.Atom;
@@ -9,8 +7,9 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.prover.PathFinder;
+import io.interlock.core.prover.PathFinder.Outcome;
 import io.interlock.core.prover.PathSearch;
 import io.interlock.core.prover.SearchGraph;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;

@@ -9,6 +9,7 @@ import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.prover.ProofCache;
 import io.interlock.core.prover.SearchGuide;
 import io.interlock.core.prover.Workspace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -25,12 +26,14 @@ import org.jspecify.annotations.Nullable;
 public final class TopologyState extends NetworkState {
     private final Kernel kernel;
     private final SearchGuide guide;
+    private final ProofCache proofCache;
     private @Nullable Workspace workspace;
 
     /** Creates a state in which no point has reported. */
     public TopologyState(GridModel model) {
         super(model);
         kernel = new Kernel(this);
+        proofCache = new ProofCache();
         guide = new SearchGuide(model, new Facts(this).getFeatureIndex());
     }
 
@@ -38,10 +41,15 @@ public final class TopologyState extends NetworkState {
         super(original);
         kernel = original.kernel.copyFor(this);
         guide = original.guide;
+        proofCache = original.proofCache;
     }
 
     public TopologyState copy() {
         return new TopologyState(this);
+    }
+
+    public ProofCache getProofCache() {
+        return proofCache;
     }
 
     public Kernel getKernel() {
