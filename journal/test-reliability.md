@@ -59,12 +59,12 @@ violated nothing but `PROGRESS` in the three runs above, and nothing in two runs
 
 ## What remains
 
-Seven process test classes and the short fault runs keep a leader timeout of 500 ms. The cause is the host's pauses, which no fix of the service
-removes: at a load average of about 140, a cluster with the default of 50 ms changed its term without an injected fault. Those tests were not
-repeated with the default. The full fault check uses it.
+The nine process test classes and the short fault runs that had a leader timeout of 500 ms use the default again. With 50 ms they passed
+once, at load averages of 40 to 100 on 32 cores, but for one console text that was wrong at any timeout. An election no longer fails a test, because
+log time continues and the clients retry. Below 8 cores, `up` and therefore these tests still choose 500 ms.
 
-The short fault run keeps `--planned-outages`, because a contended earthing within its 10 s is a matter of chance. A trial without it on 2 cores
-gave no result: that host's ephemeral ports start at 16384, and restarted processes found their ports in use. `PortAllocator` now reads that range.
+The short fault run keeps `--planned-outages`, because a contended earthing within its 10 s is a matter of chance: the rival's commands are
+legitimate, so no fix of the service changes the odds.
 
 Readings that are 2 s old are rightly stale, so a stall of that length still fails a test that expects a permit. That happened
 once afterwards: the test paused one IEC 104 gateway, and the script paused the other twice, the field and the leader.
