@@ -103,6 +103,25 @@ class MembershipFailureTest {
         awaitCompletion(Change.GROW_TO_3);
     }
 
+    /** Only r1 stores the promotion. It is suspect after its restart, but the others cannot win without its vote. */
+    @ParameterizedTest
+    @EnumSource(names = {"REPLACE_IN_3", "GROW_TO_3"})
+    void electsARestartedLeaderThatAloneHoldsThePromotion(Change change) {
+        startChange(change, 20);
+        cluster.waitUntil(() -> !readMembership("r2").learners().isEmpty());
+        cluster.world.setRouteDelay((fromHost, toHost) -> fromHost.equals("r1") ? 20 * MILLISECOND_NS : 0);
+        cluster.waitUntil(() -> change.isResult(readMembership("r1")));
+        cluster.isolateReplica("r1");
+        cluster.runForMs(3_000); // The idle connections close, which drops the promotion in flight.
+        failReplica("r1");
+        assertThat(readMembership("r1")).matches(change::isResult);
+        assertThat(List.of("r2", "r3")).map(this::readMembership).noneMatch(change::isResult);
+
+        cluster.world.heal();
+        cluster.startReplica("r1");
+        awaitCompletion(change);
+    }
+
     /** The learner cannot lead, so it must not refuse its vote for the sake of entries that only it has stored. */
     @Test
     void recoversTwoVotersWhoseLearnerHasTheLongestLog() {

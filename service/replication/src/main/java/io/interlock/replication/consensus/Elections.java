@@ -176,11 +176,15 @@ final class Elections {
         sendRequest(request);
     }
 
-    /** A replica that hears no quorum could only disturb the others. A suspect one leads only if nobody else can. */
+    /**
+     * A replica that hears no quorum could only disturb the others. A suspect one defers to a trusted majority, but for a
+     * limited time: that majority may exist only in a configuration that no other replica has stored.
+     */
     private boolean isEligible() {
-        return raft.isVoter()
-                && quorums.isQuorum(Peer::isResponsive)
-                && !(quorums.isSelfSuspect() && quorums.isTrustedMajority(Peer::isResponsive));
+        boolean isDeferring = quorums.isSelfSuspect()
+                && leaderlessTicks < Ticks.SUSPECT_CANDIDACY_DELAY
+                && quorums.isTrustedMajority(Peer::isResponsive);
+        return raft.isVoter() && quorums.isQuorum(Peer::isResponsive) && !isDeferring;
     }
 
     /**

@@ -22,6 +22,9 @@ public final class Ticks {
     /** How long a first election may take. It includes round trips and syncs, which a stream of heartbeats does not. */
     public static final int ELECTION_TIMEOUT = 20;
 
+    /** How long a suspect replica without a leader leaves the election to a majority that is not suspect. */
+    public static final int SUSPECT_CANDIDACY_DELAY = 4 * ELECTION_TIMEOUT;
+
     /** How long a leader continues while no responsive quorum follows it. No election waits for this. */
     public static final int QUORUM_TIMEOUT = 30;
 
