@@ -33,7 +33,8 @@ public final class ArchiveCopier {
     private @Nullable Cancellable responseTimeout;
     private long targetVersion;
     private int sourceIndex;
-    private long chunkStartNs;
+    private long lastResponseNs;
+    private long lastIntervalNs;
 
     /** Follows the speed of the link, because each timeout queues a duplicate chunk ahead of the next one. */
     private long responseTimeoutNs;
@@ -60,7 +61,8 @@ public final class ArchiveCopier {
         targetVersion = networkVersion;
         completion = new CompletableFuture<>();
         responseTimeoutNs = MIN_RESPONSE_TIMEOUT_NS;
-        chunkStartNs = loop.getMonotonicTimeNs();
+        lastResponseNs = loop.getMonotonicTimeNs();
+        lastIntervalNs = 0;
         requestChunk();
         return completion;
     }
@@ -75,13 +77,16 @@ public final class ArchiveCopier {
     }
 
     public void handleResponse(ArchiveResponse response) {
+        long nowNs = loop.getMonotonicTimeNs();
+        long intervalNs = nowNs - lastResponseNs;
+        // One long interval may be an outage. A slow link delays the next response too, even if that is a duplicate.
+        responseTimeoutNs = Math.clamp(
+                4 * Math.min(intervalNs, lastIntervalNs), MIN_RESPONSE_TIMEOUT_NS, MAX_RESPONSE_TIMEOUT_NS);
+        lastResponseNs = nowNs;
+        lastIntervalNs = intervalNs;
         if (responseTimeout != null && response.afterVersion() == archive.getLastVersion()) {
             responseTimeout.cancel();
             responseTimeout = null;
-            long nowNs = loop.getMonotonicTimeNs();
-            responseTimeoutNs =
-                    Math.clamp(4 * (nowNs - chunkStartNs), MIN_RESPONSE_TIMEOUT_NS, MAX_RESPONSE_TIMEOUT_NS);
-            chunkStartNs = nowNs;
             backgroundExecutor.execute(() -> {
                 archive.appendEncoded(response.entries());
                 loop.execute(this::requestChunk);

@@ -15,6 +15,7 @@ import io.interlock.transport.simulation.SimulatedWorld;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ArchiveCopierTest {
@@ -34,15 +35,35 @@ class ArchiveCopierTest {
             (replicaId, message) -> source.handleRequest("target", (ArchiveRequest) message),
             () -> List.of("source"));
     private long linkBusyUntilNs;
+    private long chunkTransferNs = CHUNK_TRANSFER_NS;
+    private boolean isLinkDown;
 
-    @Test
-    void copiesExactlyTheRequestedEntriesOverALinkThatIsSlowerThanTheTimeout() {
+    @BeforeEach
+    void fillSourceArchive() {
         EntryContent.Restore padding = new EntryContent.Restore(1, "x".repeat(1 << 20));
         sourceArchive.append(LongStream.rangeClosed(1, CHUNK_COUNT + 1)
                 .mapToObj(version ->
                         new ArchiveEntry(version, 0, null, List.of(), version < CHUNK_COUNT ? padding : null))
                 .toList());
+    }
 
+    @Test
+    void doesNotTakeAnOutageForASlowLink() {
+        chunkTransferNs = 1_000_000;
+        isLinkDown = true;
+        CompletableFuture<Void> copy = target.copyArchive(CHUNK_COUNT);
+        world.runFor(SECONDS.toNanos(10));
+        isLinkDown = false;
+        assertThat(world.runUntil(() -> linkBusyUntilNs != 0, SECONDS.toNanos(1))).isTrue();
+        isLinkDown = true;
+        world.runFor(SECONDS.toNanos(1));
+        isLinkDown = false;
+
+        assertThat(world.runUntil(copy::isDone, SECONDS.toNanos(1))).isTrue();
+    }
+
+    @Test
+    void copiesExactlyTheRequestedEntriesOverALinkThatIsSlowerThanTheTimeout() {
         CompletableFuture<Void> copy = target.copyArchive(CHUNK_COUNT);
 
         assertThat(world.runUntil(copy::isDone, 2 * CHUNK_COUNT * CHUNK_TRANSFER_NS))
@@ -51,7 +72,10 @@ class ArchiveCopierTest {
     }
 
     private void sendResponse(String unusedReplicaId, PeerMessage message) {
-        linkBusyUntilNs = Math.max(linkBusyUntilNs, world.getTimeNs()) + CHUNK_TRANSFER_NS;
+        if (isLinkDown) {
+            return;
+        }
+        linkBusyUntilNs = Math.max(linkBusyUntilNs, world.getTimeNs()) + chunkTransferNs;
         process.schedule(linkBusyUntilNs - world.getTimeNs(), () -> target.handleResponse((ArchiveResponse) message));
     }
 }
