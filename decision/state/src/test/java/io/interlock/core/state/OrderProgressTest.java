@@ -16,6 +16,7 @@ import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.telemetry.StationReport;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,22 @@ class OrderProgressTest extends AbstractOrderTest {
         Decision decision = (Decision) interlock.submitRequest("alice", createStep(id, "Q2", CLOSE));
         assertThat(decision.permit().orderStep()).isEqualTo(new Permit.Step(id, 2));
         assertThat(getOrder(id).steps().get(1).permitId()).isEqualTo(decision.permitId());
+    }
+
+    @Test
+    void completesAStepWhosePermitCompletesWithoutAMovementAtAStaleStation() {
+        var steps = List.of(new OrderStep("Q1", OPEN, false, null), new OrderStep("Q2", CLOSE, false, null));
+        interlock.advanceTime(3_000, "A");
+        String id = createOrder("alice", steps, false, List.of()).id();
+        startOrder(id);
+        Decision decision = (Decision) interlock.submitRequest("alice", createStep(id, "Q1", OPEN));
+
+        var acknowledgement = new StationReport.CommandReport(1, decision.permitId(), CommandStatus.ACKNOWLEDGED, "");
+        var changes = List.of(new StationReport.PointChange(2, "Q1", PointValue.INTERMEDIATE), new StationReport.PointChange(3, "Q1", PointValue.OPEN));
+        interlock.sendReports("g1", new StationReport("A", 1, 0, 3, null, changes, List.of(acknowledgement), null));
+
+        assertThat(getOrder(id).completedStepCount()).isEqualTo(1);
+        assertThat(getOrder(id).steps().getFirst().completion().moved()).isFalse();
     }
 
     @Test

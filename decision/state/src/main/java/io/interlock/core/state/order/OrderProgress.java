@@ -73,6 +73,13 @@ final class OrderProgress {
         setStep(index, steps.get(index).withPermitId(permitId));
     }
 
+    /** An opening at a stale station completes without a movement if its device was already open. */
+    void applyCompletion(int index) {
+        if (index == nextIndex) {
+            completeStep(index, OrderRules.createCompletion(state, order, steps.get(index), wallTimeMs));
+        }
+    }
+
     void resolveAllSteps(String user) {
         for (int index = 0; index < steps.size(); index++) {
             resolveStep(index, user);

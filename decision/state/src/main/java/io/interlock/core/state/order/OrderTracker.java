@@ -129,11 +129,14 @@ public final class OrderTracker {
     private void applyEvent(Event event) {
         if (event.resource() instanceof Permit permit) {
             Permit.Step step = permit.orderStep();
-            if (step != null
-                    && permit.state() == PermitState.DISPATCHED
-                    && table.getStartedIds().contains(step.orderId())) {
-                getProgress(step.orderId()).applyDispatch(step.number() - 1, permit.id());
-            } else if (!permit.state().isOutstanding()) {
+            if (step != null && table.getStartedIds().contains(step.orderId())) {
+                if (permit.state() == PermitState.DISPATCHED) {
+                    getProgress(step.orderId()).applyDispatch(step.number() - 1, permit.id());
+                } else if (permit.state() == PermitState.COMPLETED) {
+                    getProgress(step.orderId()).applyCompletion(step.number() - 1);
+                }
+            }
+            if (!permit.state().isOutstanding()) {
                 visitDevice(permit.device());
             }
         } else if (event.resource() instanceof StationLink link && link.status() == StationLink.Status.FRESH) {
