@@ -23,6 +23,7 @@ import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.FairQueue;
 import io.interlock.replica.admission.QueueDelayLimit;
 import io.interlock.replica.admission.RequestPriority;
+import io.interlock.replica.archiving.ReceiptKey;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.peer.OperationResult;
@@ -55,7 +56,6 @@ public final class Sequencer {
     private final AppendPipeline pipeline;
     private final SpeculativeState speculative;
     private final FairQueue<QueuedRequest> queue;
-    private final ReceiptPrefetcher receipts;
     private final HardRequests hardRequests;
     private final QueueDelayLimit delayLimit = new QueueDelayLimit();
 
@@ -72,8 +72,6 @@ public final class Sequencer {
         pipeline = new AppendPipeline(context, clock.term());
         speculative = new SpeculativeState(context, clock, pipeline);
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
-        receipts = new ReceiptPrefetcher(
-                speculative.getRecords()::findReceipt, context.environment().backgroundExecutor());
         hardRequests = new HardRequests(context, workers, pipeline, this::resumeRequest, this::handleRequest);
         speculative.startTerm(incarnation);
         pipeline.appendOpenBatch();
@@ -121,9 +119,7 @@ public final class Sequencer {
                 submission.user(),
                 isUrgent,
                 new QueuedRequest(submission, isUrgent, nowMs, deadlineLogTimeMs, callback));
-        receipts.addRequest(submission);
         if (evicted != null) {
-            receipts.discardRequest(evicted.submission());
             shedRequest(evicted, "The leader's request queue is full");
         }
         schedulePass();
@@ -220,7 +216,6 @@ public final class Sequencer {
         }
         shedDelayedRequests();
         long startNs = context.getLoop().getMonotonicTimeNs();
-        receipts.startLookups();
         for (int count = 0;
                 count < MAX_REQUESTS_PER_PASS
                         && canDecideRequest()
@@ -273,7 +268,8 @@ public final class Sequencer {
 
     /** Returns whether the key of {@code request} is already used, or its deadline has passed. */
     private boolean answerWithoutDeciding(QueuedRequest request) {
-        Receipt original = receipts.takeReceipt(request.submission());
+        ReceiptKey key = ReceiptKey.of(request.submission());
+        Receipt original = key == null ? null : speculative.getRecords().findReceipt(key);
         if (original != null) {
             replayReceipt(request, original);
         } else if (speculative.readLogTimeMs() > request.deadlineLogTimeMs()) {
