@@ -43,7 +43,9 @@ class OrderProgressTest extends AbstractOrderTest {
         Decision decision = (Decision) interlock.submitRequest("alice", createStep(id, "Q1", OPEN));
 
         var acknowledgement = new StationReport.CommandReport(1, decision.permitId(), CommandStatus.ACKNOWLEDGED, "");
-        var changes = List.of(new StationReport.PointChange(2, "Q1", PointValue.INTERMEDIATE), new StationReport.PointChange(3, "Q1", PointValue.OPEN));
+        var changes = List.of(
+                new StationReport.PointChange(2, "Q1", PointValue.INTERMEDIATE),
+                new StationReport.PointChange(3, "Q1", PointValue.OPEN));
         interlock.sendReports("g1", new StationReport("A", 1, 0, 3, null, changes, List.of(acknowledgement), null));
 
         assertThat(getOrder(id).completedStepCount()).isEqualTo(1);

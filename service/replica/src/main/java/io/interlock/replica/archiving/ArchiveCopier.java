@@ -80,8 +80,8 @@ public final class ArchiveCopier {
         long nowNs = loop.getMonotonicTimeNs();
         long intervalNs = nowNs - lastResponseNs;
         // One long interval may be an outage. A slow link delays the next response too, even if that is a duplicate.
-        responseTimeoutNs = Math.clamp(
-                4 * Math.min(intervalNs, lastIntervalNs), MIN_RESPONSE_TIMEOUT_NS, MAX_RESPONSE_TIMEOUT_NS);
+        responseTimeoutNs =
+                Math.clamp(4 * Math.min(intervalNs, lastIntervalNs), MIN_RESPONSE_TIMEOUT_NS, MAX_RESPONSE_TIMEOUT_NS);
         lastResponseNs = nowNs;
         lastIntervalNs = intervalNs;
         if (responseTimeout != null && response.afterVersion() == archive.getLastVersion()) {

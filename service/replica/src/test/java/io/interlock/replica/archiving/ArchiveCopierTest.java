@@ -54,7 +54,8 @@ class ArchiveCopierTest {
         CompletableFuture<Void> copy = target.copyArchive(CHUNK_COUNT);
         world.runFor(SECONDS.toNanos(10));
         isLinkDown = false;
-        assertThat(world.runUntil(() -> linkBusyUntilNs != 0, SECONDS.toNanos(1))).isTrue();
+        assertThat(world.runUntil(() -> linkBusyUntilNs != 0, SECONDS.toNanos(1)))
+                .isTrue();
         isLinkDown = true;
         world.runFor(SECONDS.toNanos(1));
         isLinkDown = false;
