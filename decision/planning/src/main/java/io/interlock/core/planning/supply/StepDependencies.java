@@ -25,6 +25,7 @@ final class StepDependencies {
     private final NodeGraph graph;
     private final GridModel model;
     private final Restrictions restrictions;
+    private final HoldDependencies holdDependencies;
     /** Ignores each joining of islands, so two nodes count as synchronous only if that needs no such step. */
     private final Islands islands;
     /** Follows only the joinings. */
@@ -45,6 +46,7 @@ final class StepDependencies {
         this.restrictions = restrictions;
         graph = study.getGraph();
         model = graph.getModel();
+        holdDependencies = new HoldDependencies(study, restrictions);
         islands = new Islands(study);
         joinedIslands = new Islands(study);
         graph.getNodes()
@@ -65,6 +67,8 @@ final class StepDependencies {
         }
         if (step.command().isClose()) {
             addIslandSteps(step, footprint, predecessors);
+        } else {
+            holdDependencies.addOpening(stepIndex, step.getDevice(), predecessors);
         }
         footprint.forEach(node -> lastStepByNode.put(node, stepIndex));
         study.applyCommand(step.command());

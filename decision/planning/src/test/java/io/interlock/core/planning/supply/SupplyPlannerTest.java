@@ -203,6 +203,16 @@ class SupplyPlannerTest {
         assertThat(missedCount).isLessThanOrEqualTo(restorableCount / 100);
     }
 
+    @Test
+    void ordersOpeningsThatCouldTogetherSeparateAHoldFromItsEarth() {
+        // In this storm, two stations open breakers of one held area behind silent stations. Running a plan asserts
+        // that
+        // no step is refused.
+        RestorationTrial trial = new RestorationTrial(GridGenerator.generate(420, 7), 24);
+
+        assertThat(trial.executePlans(trial.createPlan()).missedCount()).isZero();
+    }
+
     private static SimulatedGrid createGrid(Position normalPositionOfC0) {
         return new SimulatedGrid(new TestNetworkBuilder()
                 .addSource("GA", "a")
