@@ -17,6 +17,9 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
@@ -26,7 +29,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LogValidityTest {
-    private final TestInterlock interlock = StateFixtures.createInterlock();
+    private TestInterlock interlock = StateFixtures.createInterlock();
 
     @Test
     void appliesAnEntryOnlyInItsTermAndOnItsPredecessor() {
@@ -63,15 +66,44 @@ class LogValidityTest {
                 .isEqualTo(SafetyChecker.EVALUATOR_VERSION);
         Reason reason = Reason.of(ReasonCode.TAGGED, "A note says: too many positions are uncertain to prove it safe.");
 
-        assertThat(verifyAsRefusal(predecessor, reason, SafetyChecker.EVALUATOR_VERSION))
+        assertThat(verifyAsRefusal(predecessor, List.of(reason), SafetyChecker.EVALUATOR_VERSION))
                 .contains("PERMITTED");
-        assertThat(verifyAsRefusal(predecessor, reason, null)).contains("PERMITTED");
-        assertThat(verifyAsRefusal(predecessor, reason, SafetyChecker.EVALUATOR_VERSION + 1))
+        assertThat(verifyAsRefusal(predecessor, List.of(reason), null)).contains("PERMITTED");
+        assertThat(verifyAsRefusal(predecessor, List.of(reason), SafetyChecker.EVALUATOR_VERSION + 1))
                 .isNull();
     }
 
-    /** Verifies the last decision with its result replaced by a refusal for {@code reason}. */
-    private String verifyAsRefusal(InterlockState predecessor, Reason reason, Integer evaluatorVersion) {
+    @Test
+    void acceptsARefusedOpeningThatOmitsOnlyAPreemptibleConflict() {
+        for (boolean isDispatched : List.of(false, true)) {
+            interlock = new TestInterlock(new TestNetworkBuilder()
+                    .addSource("G", "a")
+                    .addBreaker("coupler", "a", "b", Position.CLOSED)
+                    .addDisconnector("Q1", "a", "b", Position.OPEN)
+                    .addLoad("D", "b")
+                    .buildDefinition());
+            Decision closing = interlock.requestPermit("alice", "Q1", CLOSE);
+            if (isDispatched) {
+                interlock.dispatchPermit(closing);
+            }
+            InterlockState predecessor = interlock.getState().copy();
+            List<Reason> reasons =
+                    interlock.requestPermit("bob", "coupler", Action.OPEN).reasons();
+            assertThat(reasons)
+                    .extracting(Reason::code)
+                    .contains(ReasonCode.PERMIT_CONFLICT, ReasonCode.LOAD_INTERRUPTION);
+            List<Reason> otherReasons = reasons.stream()
+                    .filter(reason -> reason.code() != ReasonCode.PERMIT_CONFLICT)
+                    .toList();
+
+            String mismatch = verifyAsRefusal(predecessor, otherReasons, SafetyChecker.EVALUATOR_VERSION);
+
+            assertThat(mismatch != null).as("%s: %s", reasons, mismatch).isEqualTo(isDispatched);
+        }
+    }
+
+    /** Verifies the last decision with its result replaced by a refusal for {@code reasons}. */
+    private String verifyAsRefusal(InterlockState predecessor, List<Reason> reasons, Integer evaluatorVersion) {
         LogEntry entry = interlock.getLastEntry();
         Receipt receipt = ((EntryContent.Answer) entry.content()).receipt();
         Decision decision = (Decision) receipt.reply();
@@ -80,7 +112,7 @@ class LogValidityTest {
                 Outcome.REFUSED,
                 decision.networkVersion(),
                 null,
-                List.of(reason),
+                reasons,
                 List.of(),
                 false,
                 decision.wallTimeMs(),
