@@ -74,4 +74,33 @@ Still open:
 
 - The 40 French loads that stay dead are in 30 groups of at most three. Many lie beside a generator breaker with an unknown position.
 - A circuit whose breaker is tagged closed must change busbar before that busbar is energized. The planner does not look ahead.
-- In seed 23, two orders open breakers at the same time, and one must wait for the other because of a hold. The plan lacks that dependency.
+
+## New storms
+
+The planner was tuned on seeds 1 to 20, so seeds 21 to 60 were run as new data, on a shared 32-core machine.
+
+In seed 24 a step was refused: two orders opened breakers of one held area behind silent stations, and the hold protects the first
+permit against the second opening. `HoldDependencies` orders an opening between a hold and a possible earth with the other openings of
+its dead region. No step of the 60 seeds is now refused. The order count and longest chain are unchanged on the 13 storms compared.
+
+Seeds 36 (92.3%) and 54 (96.9%) miss the target, and the French storm now restores 97.4%. In seed 36, 71 loads lie behind one station
+with two bad-quality disconnectors and a tagged breaker. Two guesses failed:
+
+| Attempt | Missed in seeds 36 and 54 |
+| --- | --- |
+| None | 71, 22 |
+| Release the disconnector that the first plan opened | 71, not run |
+| Leave a refusal for an invalidated sensor to the next plan, instead of isolating the area | 71, 22 |
+
+The reference knows no rule, so it is not established that any permitted sequence reaches these loads.
+
+## On a cluster
+
+`scripts/bench-plans USER_COUNT --duration 40` at c8d9dc65, once each, at a load average of 27 to 30:
+
+| Users who plan without a pause | Plans | Commands: p99, max | Undecided refusals of commands |
+| --- | --- | --- | --- |
+| 0 | | 23 ms, 90 ms | 1 of 3,705 |
+| 1 | 174: median 0.33 s, max 0.99 s | 38 ms, 231 ms | 7 of 3,921 |
+
+No command missed 250 ms. One pair of runs on a busy machine cannot tell whether the plans lengthened the tail.

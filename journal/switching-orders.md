@@ -45,3 +45,12 @@ Applying the entries once, on a shared machine:
 | 10,000 started orders on one device | 93 ms | 111 ms |
 | 9,000 orders that each wait for 1,000 | 66 ms | 34 ms |
 | 411 notes of a million spaces | 79 ms | |
+
+## A second reading
+
+Scripted use of a running cluster and a reading of the code found two gaps.
+
+- Any movement erased a withdrawal. After an auto-reclose and a second trip, `trips release --all` released a breaker that was withdrawn
+  with "conductor down". Now only a commanded movement erases it. A breaker that was closed locally therefore needs one more release by name.
+- The approver was checked only at a step's request, so its permit could be dispatched for 30 s after the approver was disabled. The
+  dispatch is now rejected. Cancelling the permit instead would need a scan of all orders at each change of a user.
