@@ -57,6 +57,13 @@ public enum Mode {
         };
     }
 
+    /** Returns whether a subset of the permits can fix an uncertain point at {@code isClosed}, whatever its reading hides. */
+    boolean isDecidedByPermits(int status, boolean isClosed) {
+        return (status & Status.UNKNOWN) == 0
+                || getValue(Status.UNKNOWN) != Truth.UNCERTAIN
+                || (this == UNKNOWN_SELECTED && (status & (isClosed ? Status.CLOSE_PERMIT : Status.OPEN_PERMIT)) != 0);
+    }
+
     private static Truth applyPermits(int status, boolean isActive) {
         return (status & (isActive ? Status.OPEN_PERMIT : Status.CLOSE_PERMIT)) != 0
                 ? Truth.UNCERTAIN

@@ -78,8 +78,8 @@ public final class WorldSet {
         if (value != Truth.UNCERTAIN) {
             return value;
         }
-        boolean isUnknown = (status & Status.UNKNOWN) != 0 && frame.mode().getValue(Status.UNKNOWN) == Truth.UNCERTAIN;
-        if (selection instanceof Step.PermitPositions(IntSet closedDevices) && !isUnknown) {
+        if (selection instanceof Step.PermitPositions(IntSet closedDevices)
+                && frame.mode().isDecidedByPermits(status, closedDevices.contains(point))) {
             return Truth.of(closedDevices.contains(point));
         }
         if (selection instanceof Step.UnknownValues(IntSet activePoints) && frame.mode() == Mode.UNKNOWN_SELECTED) {
