@@ -21,7 +21,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Optional;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import io.interlock.core.kernel.logic.Domain;
+import io.interlock.core.model.GridModel;
+import static io.interlock.core.kernel.network.Feature.SOURCE;
 
 /**
  * Finds, from the device of one movement, the nodes at which a permit has an {@link Exposure} to it.
@@ -40,12 +43,29 @@ record ExposedRegions(Movement movement, Facts facts, ClaimChecker checker) {
         boolean isBounded = movement.isEarthingSwitch()
                 ? !movement.isClose() || (exposure.supplied() & EARTH) == 0 || addSide(exposure, true, nodes)
                 : addSide(exposure, true, nodes) && addSide(exposure, false, nodes);
-        if (isBounded && exposure.extent() == Extent.BAY) {
-            Frame bay = Frame.CONDUCTING.withView(View.WITHOUT_BREAKERS).withPosition(movement.device(), true);
-            isBounded = checker.traversal()
-                    .visitRegion(new WorldSet(facts), bay, nodes, Barrier.NONE, LONG_STEP_LIMIT, nodes::add);
-        }
-        return Optional.ofNullable(isBounded ? nodes : null);
+        return Optional.ofNullable(isBounded && extendSides(exposure.extent(), nodes) ? nodes : null);
+    }
+
+    /** Adds the nodes from which a close can load a disconnector at one of {@code nodes}, or returns false. */
+    private boolean extendSides(Extent extent, IntList nodes) {
+        Frame bay = Frame.CONDUCTING.withView(View.WITHOUT_BREAKERS).withPosition(movement.device(), true);
+        return switch (extent) {
+            case BAY -> addRegion(bay, nodes, Barrier.NONE, nodes);
+            case TRAVELING -> addRegion(movement.getFrameAfter(), listTravelingEnds(nodes), new Barrier(SOURCE), nodes);
+            default -> true;
+        };
+    }
+
+    private boolean addRegion(Frame frame, IntList starts, Barrier barrier, IntList nodes) {
+        return checker.traversal().visitRegion(new WorldSet(facts), frame, starts, barrier, LONG_STEP_LIMIT, nodes::add);
+    }
+
+    /** Returns both terminals of each traveling disconnector at one of {@code nodes}. */
+    private IntList listTravelingEnds(IntList nodes) {
+        Domain domain = new Domain(Frame.CONDUCTING, movement.node1(), TRAVELING_DISCONNECTOR, NONE);
+        GridModel model = facts.getModel();
+        IntStream devices = domain.listElementsAt(nodes, facts).intStream();
+        return IntArrayList.toList(devices.flatMap(point -> IntStream.of(model.getNode1(point), model.getNode2(point))));
     }
 
     /** Adds the nodes for the side of one terminal, or returns false. An earthing switch has no far terminal. */
@@ -59,11 +79,7 @@ record ExposedRegions(Movement movement, Facts facts, ClaimChecker checker) {
             if (side == null && exposure.extent() == Extent.BOTH_SIDES) {
                 side = checker.traversal().listRegion(facts, open, far, new Barrier(NONE, IntSet.of(near)), limit);
             }
-            IntPredicate isTraveling =
-                    node -> new WorldSet(facts).hasFeature(open, node, TRAVELING_DISCONNECTOR, Truth.TRUE);
-            if (side != null
-                    && (exposure.extent() != Extent.TRAVELING
-                            || side.intStream().noneMatch(isTraveling))) {
+            if (side != null) {
                 nodes.addAll(side);
                 return true;
             } else if (limit == SHORT_STEP_LIMIT

@@ -38,7 +38,7 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
         BOTH_SIDES,
         /** It has a terminal of the permit, and not even a possible path to {@code lacking}. */
         ISLAND,
-        /** It has a terminal of the permit, or else a traveling disconnector, which any permit may load. */
+        /** It has a terminal of the permit, or else a traveling disconnector whose side without a source has one. */
         TRAVELING,
         /** It has a node that a terminal of the permit reaches without passing a breaker. */
         BAY

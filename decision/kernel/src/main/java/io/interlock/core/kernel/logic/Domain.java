@@ -18,9 +18,11 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
     /** Returns the elements, or null if that takes more than {@code stepLimit} steps. */
     public @Nullable IntList listElements(Facts facts, Traversal traversal, long stepLimit) {
         IntList nodes = traversal.listRegion(facts, frame, start, new Barrier(barrierFeatures), stepLimit);
-        if (nodes == null) {
-            return null;
-        }
+        return nodes == null ? null : listElementsAt(nodes, facts);
+    }
+
+    /** Returns the elements at {@code nodes}, whether {@code start} reaches those or not. */
+    public IntList listElementsAt(IntList nodes, Facts facts) {
         WorldSet worlds = new WorldSet(facts);
         IntSet elements = new IntLinkedOpenHashSet();
         nodes.forEach(node -> {
