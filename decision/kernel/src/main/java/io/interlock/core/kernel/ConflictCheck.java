@@ -99,7 +99,8 @@ final class ConflictCheck {
     }
 
     private void addExposed(Category category, Int2ObjectMap<Set<Obligation>> unproven, Set<Obligation> candidates) {
-        if (unproven.isEmpty() || !countsConflict(category)) {
+        // The state rules cost more than the regions, which are usually empty.
+        if (unproven.isEmpty() || (getCondition(category) != Condition.VIOLATES_STATE_RULE && !countsConflict(category))) {
             return;
         }
         ExposedRegions finder = new ExposedRegions(movement, rules.facts(), checker);
@@ -120,8 +121,11 @@ final class ConflictCheck {
 
     /** A condition of the table counts unless it is proven false. */
     private boolean countsConflict(Category category) {
-        return conditions.computeIfAbsent(
-                category.getCondition(movement.isClose(), movement.isOpening()), this::mayHold);
+        return conditions.computeIfAbsent(getCondition(category), this::mayHold);
+    }
+
+    private Condition getCondition(Category category) {
+        return category.getCondition(movement.isClose(), movement.isOpening());
     }
 
     private boolean mayHold(Condition condition) {
