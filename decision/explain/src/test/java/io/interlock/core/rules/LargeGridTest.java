@@ -21,6 +21,8 @@ import io.interlock.core.prover.ProofSearch;
 import io.interlock.core.rules.oracle.Scenario;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
+import io.interlock.core.model.Adjacency;
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -79,6 +81,39 @@ class LargeGridTest {
                         .noneMatch(Reason::undecided));
     }
 
+    /** Compares each command at the adjacent stations with its verdict on the same readings without the permit. */
+    @ParameterizedTest
+    @CsvSource({"S2.132.L2.Q0, true", "S2.132.L2.Q9, false", "S2.132.L2.Q9, true"})
+    void blocksNoAdjacentStationWithACommandDispatchedBeforeItsStationFellSilent(String device, boolean isClose) {
+        TestCommand dispatched = new TestCommand(device, isClose, false);
+        scenario.setReading("S2.132.L2.Q0", Reading.OPEN).setReading(device, isClose ? Reading.OPEN : Reading.CLOSED);
+        assertThat(getReasons(dispatched)).isEmpty();
+        scenario.addPermit(dispatched, Phase.DISPATCHED);
+        int point = model.getPoints().requireIndex(device);
+        int station = model.getPointStation(point);
+        model.getStationPoints(station).forEach(silent -> scenario.setReading(model.getPoints().getId(silent), Reading.STALE));
+        TopologyState control = state.copy();
+        control.removeOutstanding(point, "P-" + device);
+        CommandEvaluator withoutPermit = new CommandEvaluator(control, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
+
+        assertThat(streamAdjacentSwitches(station).mapToObj(this::createCommand))
+                .filteredOn(command -> withoutPermit.checkCommand(command).reasons().isEmpty())
+                .hasSizeGreaterThan(20)
+                .allSatisfy(command -> assertThat(scenario.createChecker().checkCommand(command).reasons()).isEmpty());
+    }
+
+    private IntStream streamAdjacentSwitches(int station) {
+        Adjacency adjacency = model.getAdjacency();
+        return IntStream.range(0, model.getNodes().size())
+                .filter(node -> model.getNodeStation(node) == station)
+                .flatMap(node -> IntStream.range(adjacency.getFirstEdge(node), adjacency.getFirstEdge(node + 1)))
+                .map(edge -> model.getNodeStation(adjacency.getTarget(edge)))
+                .filter(other -> other != station)
+                .distinct()
+                .flatMap(other -> model.getStationPoints(other).intStream())
+                .filter(model::isSwitch);
+    }
+
     /** No search can finish in 100 steps, and the silent area is too large for the first exploration. */
     @Test
     void reportsNoUndecidedConflictWithAPermitOutsideTheInfluencedRegion() {
@@ -130,7 +165,10 @@ class LargeGridTest {
     }
 
     private Command drawCommand(int deviceCount) {
-        int device = random.nextInt(deviceCount);
+        return createCommand(random.nextInt(deviceCount));
+    }
+
+    private Command createCommand(int device) {
         return new Command(device, state.getReading(device) == Reading.OPEN ? Action.CLOSE : Action.OPEN, false);
     }
 
