@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** No permit has a support here, so the regions of a command alone must find each one that it endangers. */
 class ExposureTest {
-    private static final long SEED_COUNT = Long.getLong("exposures.seeds", 1_500);
+    private static final long SEED_COUNT = Long.getLong("exposures.seeds", 1_000);
     private static final int COMMANDS_PER_SEED = 24;
 
     private record LemmaProver(ProofSearch search) implements Prover {
@@ -45,7 +45,7 @@ class ExposureTest {
 
     /** Returns the number of conflicts. An OVERRIDABLE rule protects permits too, and does not end the check. */
     private static long checkSeed(long seed) {
-        RandomScenario generator = new RandomScenario(seed, seed % 10 == 9 ? 8 : 1);
+        RandomScenario generator = new RandomScenario(seed, seed % 10 == 9 ? 4 : 1);
         Scenario scenario = generator.getScenario();
         for (ReasonCode rule : ReasonCode.RULES) {
             boolean isChecked = seed % 2 == 0 || rule == ReasonCode.DISCONNECTOR_IN_TRAVEL || seed % 10 == 9;

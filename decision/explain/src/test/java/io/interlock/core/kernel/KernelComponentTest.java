@@ -1,0 +1,192 @@
+package io.interlock.core.kernel;
+
+import static io.interlock.core.kernel.rules.ReasonCode.DISCONNECTOR_IN_TRAVEL;
+import static io.interlock.core.kernel.rules.ReasonCode.DISCONNECTOR_UNDER_LOAD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.core.kernel.Category.Condition;
+import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.Traversal;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.WorkMeter;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
+import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.kernel.network.RetainedReadings.RetainedReading;
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.network.Support;
+import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.rules.oracle.Scenario;
+import io.interlock.core.model.TestNetworkBuilder;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Checks the branches of the kernel that random networks rarely make decisive. */
+class KernelComponentTest {
+    private final Scenario scenario = new Scenario(new TestNetworkBuilder()
+            .addSource("G", "a")
+            .addDisconnector("Q", "a", "b", Position.CLOSED)
+            .addEarthingSwitch("E", "b", Position.CLOSED)
+            .buildDefinition());
+    private final GridModel model = scenario.getModel();
+    private final NetworkState state = scenario.getState();
+    private final Facts facts = new Facts(state);
+    private final int device = model.getPoints().requireIndex("Q");
+    private final Command close = new Command(device, Action.CLOSE, false);
+
+    @Test
+    void sharesASupportOnlyBetweenObligationsWithOneFormula() {
+        List<Obligation> obligations = List.of(close, new Command(device, Action.OPEN, false), new Command(device, Action.CLOSE, true))
+                .stream().flatMap(command -> listObligations(command).stream()).toList();
+        for (Obligation proven : obligations) {
+            SupportCache cache = new SupportCache(model);
+            cache.putSupport(proven.permit.command(), proven.category.getNumber(), new Support(new Support.Recorder()));
+
+            assertThat(obligations).allSatisfy(other -> assertThat(cache.findSupport(other, facts) != null)
+                    .isEqualTo(other.permit.equals(proven.permit) && other.category.rule() == proven.category.rule()
+                            && other.category.isAdjacent() == proven.category.isAdjacent()));
+        }
+    }
+
+    @Test
+    void watchesOnlyASupportThatAgreesWithTheCurrentReadings() {
+        Facts opened = facts.withStatus(device, 0);
+        Support.Recorder recorder = new Support.Recorder();
+        assertThat(opened.withRecorder(recorder).getStatus(device)).isZero();
+        SupportCache cache = new SupportCache(model);
+        cache.putRuleSupport(close, DISCONNECTOR_UNDER_LOAD, new Support(recorder));
+        PermitIndex index = new PermitIndex(state, scenario.getModes(), cache);
+
+        assertThat(listObligations(close)).allSatisfy(obligation -> {
+            assertThat(index.adoptSupport(obligation, opened)).isEqualTo(obligation.category.rule() == DISCONNECTOR_UNDER_LOAD);
+            assertThat(obligation.support).isNull();
+        });
+    }
+
+    @Test
+    void alwaysProtectsACloseFromLoadingAnAdjacentDisconnectorOnRetainedReadings() {
+        assertThat(listObligations(close)).map(obligation -> obligation.category)
+                .filteredOn(category -> category.rule() == DISCONNECTOR_IN_TRAVEL && category.getCondition(true, false) == Condition.ALWAYS)
+                .containsExactly(new Category(DISCONNECTOR_IN_TRAVEL, true, true, Phase.DISPATCHED, SwitchKind.DISCONNECTOR, true));
+    }
+
+    @Test
+    void alwaysProtectsTheIsolationOfAnEarthingFromACloseCommand() {
+        Category category = new Category(ReasonCode.EARTH_NOT_ISOLATED, false, true, Phase.ISSUED, SwitchKind.EARTHING_SWITCH, true);
+
+        assertThat(category.getCondition(true, false)).isEqualTo(Condition.ALWAYS);
+    }
+
+    @Test
+    void createsOneBitForEachAllowedStatus() {
+        assertThat(Support.createRequirements((status, other) -> other >= status))
+                .containsExactly(IntStream.range(0, Support.STATUS_COUNT).map(status -> -1 << status).toArray());
+    }
+
+    @Test
+    void listsARetainedEarthButGivesTheListNoSupport() {
+        OutstandingCommand permit = createPermit(close);
+        scenario.setReading("E", Reading.STALE);
+        Support.Recorder recorder = new Support.Recorder();
+        Facts retained = facts.withRetainedReadings(permit);
+
+        assertThat(retained.withRecorder(recorder).listCarrierNodes(Feature.REPORTED_EARTH).toIntArray()).hasSize(1);
+        assertThat(new Support(recorder).agreesWith(retained)).isFalse();
+    }
+
+    @Test
+    void logsAChangeForEachAddedOrDiscardedRetainedReading() {
+        long changeCount = state.getChangeCount();
+        state.getRetainedReadings().addEntry(new RetainedReading(device, Reading.CLOSED, 9));
+        state.getRetainedReadings().recordReport(device, Reading.OPEN);
+
+        assertThat(state.getChangeCount()).isEqualTo(changeCount + 2);
+    }
+
+    @Test
+    void distinguishesATravelingDeviceFromASilentOne() {
+        scenario.setReading("Q", Reading.INTERMEDIATE);
+
+        assertThat(facts.streamTravelingDevices()).containsExactly(device);
+        assertThat(Status.isSilent(facts.getStatus(device))).isFalse();
+        assertThat(Status.isSilent(Status.UNKNOWN)).isTrue();
+    }
+
+    @Test
+    void fixesAnUnknownDeviceOnlyAtTheTargetOfAnExecutedPermit() {
+        Step.Selection executed = new Step.PermitPositions(IntSet.of());
+
+        assertThat(selectValue(executed, Mode.UNKNOWN_SELECTED)).isEqualTo(Truth.FALSE);
+        assertThat(selectValue(executed, Mode.WORLD)).isEqualTo(Truth.UNCERTAIN);
+        assertThat(selectValue(new Step.PermitPositions(IntSet.of(device)), Mode.UNKNOWN_SELECTED)).isEqualTo(Truth.UNCERTAIN);
+        assertThat(selectValue(new Step.UnknownValues(IntSet.of(device)), Mode.UNKNOWN_SELECTED)).isEqualTo(Truth.UNCERTAIN);
+    }
+
+    @Test
+    void infersAPathInNoOtherModeThanALargerOne() {
+        for (Mode mode : Mode.values()) {
+            Atom atom = new Atom(Frame.CONDUCTING.withMode(mode), 0, Feature.NONE, 1, null);
+            for (Mode other : Mode.values()) {
+                assertThat(atom.impliesAtom(atom.withStart(Frame.CONDUCTING.withMode(other), 0), new WorldSet(facts)))
+                        .isEqualTo(mode == other || (mode == Mode.UNKNOWN_INACTIVE && other == Mode.UNKNOWN_ACTIVE));
+            }
+        }
+    }
+
+    @Test
+    void negatesDeferredAndQuantifiedFormulas() {
+        Formula exists = Frame.CONDUCTING.exists(0, Feature.HELD_LOAD, Feature.NONE, node -> Formula.of(true));
+
+        assertThat(((Formula.Quantifier) Formula.not(exists)).isAll()).isTrue();
+        assertThat(Formula.not(Formula.defer(() -> Formula.of(false))).isConstant(false)).isFalse();
+    }
+
+    @Test
+    void returnsNoPartialRegionAtAStepLimit() {
+        WorkMeter meter = new WorkMeter();
+        Traversal traversal = new Traversal(model, meter);
+
+        assertThat(traversal.listRegion(facts, Frame.CONDUCTING, 0, Barrier.NONE, 1) == null).isTrue();
+        assertThatThrownBy(() -> meter.runWithin(1, () -> traversal.listRegion(facts, Frame.CONDUCTING, 0, Barrier.NONE, 9)))
+                .isInstanceOf(WorkMeter.LimitExceededException.class);
+    }
+
+    @Test
+    void limitsTheOverridesOfTwoRulesToNamedDisconnectors() {
+        assertThat(ReasonCode.RULES).filteredOn(code -> code.getRule().namesDisconnectors())
+                .containsExactly(DISCONNECTOR_IN_TRAVEL, ReasonCode.BYPASS_REMOVAL);
+    }
+
+    private Truth selectValue(Step.Selection selection, Mode mode) {
+        return WorldSet.ofSelection(facts.withStatus(device, Status.UNKNOWN | Status.OPEN_PERMIT), selection)
+                .getPointValue(Frame.CONDUCTING.withMode(mode), device);
+    }
+
+    private OutstandingCommand createPermit(Command command) {
+        return new OutstandingCommand("P", "alice", command, Phase.DISPATCHED, scenario.getVersion(), 0);
+    }
+
+    private List<Obligation> listObligations(Command command) {
+        Movement movement = Movement.of(model, command);
+        return Category.listCategories(movement, Phase.DISPATCHED, model).stream()
+                .map(category -> new Obligation(createPermit(command), movement, category)).toList();
+    }
+}
