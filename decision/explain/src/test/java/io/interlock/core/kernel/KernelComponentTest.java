@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.kernel.Category.Condition;
+import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Movement;
-import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
@@ -32,8 +32,8 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.rules.oracle.Scenario;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.rules.oracle.Scenario;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,15 +54,20 @@ class KernelComponentTest {
 
     @Test
     void sharesASupportOnlyBetweenObligationsWithOneFormula() {
-        List<Obligation> obligations = List.of(close, new Command(device, Action.OPEN, false), new Command(device, Action.CLOSE, true))
-                .stream().flatMap(command -> listObligations(command).stream()).toList();
+        List<Obligation> obligations =
+                List.of(close, new Command(device, Action.OPEN, false), new Command(device, Action.CLOSE, true))
+                        .stream()
+                        .flatMap(command -> listObligations(command).stream())
+                        .toList();
         for (Obligation proven : obligations) {
             SupportCache cache = new SupportCache(model);
             cache.putSupport(proven.permit.command(), proven.category.getNumber(), new Support(new Support.Recorder()));
 
-            assertThat(obligations).allSatisfy(other -> assertThat(cache.findSupport(other, facts) != null)
-                    .isEqualTo(other.permit.equals(proven.permit) && other.category.rule() == proven.category.rule()
-                            && other.category.isAdjacent() == proven.category.isAdjacent()));
+            assertThat(obligations)
+                    .allSatisfy(other -> assertThat(cache.findSupport(other, facts) != null)
+                            .isEqualTo(other.permit.equals(proven.permit)
+                                    && other.category.rule() == proven.category.rule()
+                                    && other.category.isAdjacent() == proven.category.isAdjacent()));
         }
     }
 
@@ -76,21 +81,26 @@ class KernelComponentTest {
         PermitIndex index = new PermitIndex(state, scenario.getModes(), cache);
 
         assertThat(listObligations(close)).allSatisfy(obligation -> {
-            assertThat(index.adoptSupport(obligation, opened)).isEqualTo(obligation.category.rule() == DISCONNECTOR_UNDER_LOAD);
+            assertThat(index.adoptSupport(obligation, opened))
+                    .isEqualTo(obligation.category.rule() == DISCONNECTOR_UNDER_LOAD);
             assertThat(obligation.support).isNull();
         });
     }
 
     @Test
     void alwaysProtectsACloseFromLoadingAnAdjacentDisconnectorOnRetainedReadings() {
-        assertThat(listObligations(close)).map(obligation -> obligation.category)
-                .filteredOn(category -> category.rule() == DISCONNECTOR_IN_TRAVEL && category.getCondition(true, false) == Condition.ALWAYS)
-                .containsExactly(new Category(DISCONNECTOR_IN_TRAVEL, true, true, Phase.DISPATCHED, SwitchKind.DISCONNECTOR, true));
+        assertThat(listObligations(close))
+                .map(obligation -> obligation.category)
+                .filteredOn(category -> category.rule() == DISCONNECTOR_IN_TRAVEL
+                        && category.getCondition(true, false) == Condition.ALWAYS)
+                .containsExactly(new Category(
+                        DISCONNECTOR_IN_TRAVEL, true, true, Phase.DISPATCHED, SwitchKind.DISCONNECTOR, true));
     }
 
     @Test
     void alwaysProtectsTheIsolationOfAnEarthingFromACloseCommand() {
-        Category category = new Category(ReasonCode.EARTH_NOT_ISOLATED, false, true, Phase.ISSUED, SwitchKind.EARTHING_SWITCH, true);
+        Category category = new Category(
+                ReasonCode.EARTH_NOT_ISOLATED, false, true, Phase.ISSUED, SwitchKind.EARTHING_SWITCH, true);
 
         assertThat(category.getCondition(true, false)).isEqualTo(Condition.ALWAYS);
     }
@@ -98,7 +108,9 @@ class KernelComponentTest {
     @Test
     void createsOneBitForEachAllowedStatus() {
         assertThat(Support.createRequirements((status, other) -> other >= status))
-                .containsExactly(IntStream.range(0, Support.STATUS_COUNT).map(status -> -1 << status).toArray());
+                .containsExactly(IntStream.range(0, Support.STATUS_COUNT)
+                        .map(status -> -1 << status)
+                        .toArray());
     }
 
     @Test
@@ -108,7 +120,10 @@ class KernelComponentTest {
         Support.Recorder recorder = new Support.Recorder();
         Facts retained = facts.withRetainedReadings(permit);
 
-        assertThat(retained.withRecorder(recorder).listCarrierNodes(Feature.REPORTED_EARTH).toIntArray()).hasSize(1);
+        assertThat(retained.withRecorder(recorder)
+                        .listCarrierNodes(Feature.REPORTED_EARTH)
+                        .toIntArray())
+                .hasSize(1);
         assertThat(new Support(recorder).agreesWith(retained)).isFalse();
     }
 
@@ -136,8 +151,10 @@ class KernelComponentTest {
 
         assertThat(selectValue(executed, Mode.UNKNOWN_SELECTED)).isEqualTo(Truth.FALSE);
         assertThat(selectValue(executed, Mode.WORLD)).isEqualTo(Truth.UNCERTAIN);
-        assertThat(selectValue(new Step.PermitPositions(IntSet.of(device)), Mode.UNKNOWN_SELECTED)).isEqualTo(Truth.UNCERTAIN);
-        assertThat(selectValue(new Step.UnknownValues(IntSet.of(device)), Mode.UNKNOWN_SELECTED)).isEqualTo(Truth.UNCERTAIN);
+        assertThat(selectValue(new Step.PermitPositions(IntSet.of(device)), Mode.UNKNOWN_SELECTED))
+                .isEqualTo(Truth.UNCERTAIN);
+        assertThat(selectValue(new Step.UnknownValues(IntSet.of(device)), Mode.UNKNOWN_SELECTED))
+                .isEqualTo(Truth.UNCERTAIN);
     }
 
     @Test
@@ -156,7 +173,8 @@ class KernelComponentTest {
         Formula exists = Frame.CONDUCTING.exists(0, Feature.HELD_LOAD, Feature.NONE, node -> Formula.of(true));
 
         assertThat(((Formula.Quantifier) Formula.not(exists)).isAll()).isTrue();
-        assertThat(Formula.not(Formula.defer(() -> Formula.of(false))).isConstant(false)).isFalse();
+        assertThat(Formula.not(Formula.defer(() -> Formula.of(false))).isConstant(false))
+                .isFalse();
     }
 
     @Test
@@ -164,14 +182,17 @@ class KernelComponentTest {
         WorkMeter meter = new WorkMeter();
         Traversal traversal = new Traversal(model, meter);
 
-        assertThat(traversal.listRegion(facts, Frame.CONDUCTING, 0, Barrier.NONE, 1) == null).isTrue();
-        assertThatThrownBy(() -> meter.runWithin(1, () -> traversal.listRegion(facts, Frame.CONDUCTING, 0, Barrier.NONE, 9)))
+        assertThat(traversal.listRegion(facts, Frame.CONDUCTING, 0, Barrier.NONE, 1) == null)
+                .isTrue();
+        assertThatThrownBy(() ->
+                        meter.runWithin(1, () -> traversal.listRegion(facts, Frame.CONDUCTING, 0, Barrier.NONE, 9)))
                 .isInstanceOf(WorkMeter.LimitExceededException.class);
     }
 
     @Test
     void limitsTheOverridesOfTwoRulesToNamedDisconnectors() {
-        assertThat(ReasonCode.RULES).filteredOn(code -> code.getRule().namesDisconnectors())
+        assertThat(ReasonCode.RULES)
+                .filteredOn(code -> code.getRule().namesDisconnectors())
                 .containsExactly(DISCONNECTOR_IN_TRAVEL, ReasonCode.BYPASS_REMOVAL);
     }
 
@@ -187,6 +208,7 @@ class KernelComponentTest {
     private List<Obligation> listObligations(Command command) {
         Movement movement = Movement.of(model, command);
         return Category.listCategories(movement, Phase.DISPATCHED, model).stream()
-                .map(category -> new Obligation(createPermit(command), movement, category)).toList();
+                .map(category -> new Obligation(createPermit(command), movement, category))
+                .toList();
     }
 }

@@ -40,7 +40,11 @@ class ExposureTest {
 
     @Test
     void findsEveryEndangeredPermitOfTheOracle() {
-        assertThat(LongStream.range(0, SEED_COUNT).parallel().map(ExposureTest::checkSeed).sum()).isGreaterThan(SEED_COUNT / 10);
+        assertThat(LongStream.range(0, SEED_COUNT)
+                        .parallel()
+                        .map(ExposureTest::checkSeed)
+                        .sum())
+                .isGreaterThan(SEED_COUNT / 10);
     }
 
     /** Returns the number of conflicts. An OVERRIDABLE rule protects permits too, and does not end the check. */
@@ -49,7 +53,11 @@ class ExposureTest {
         Scenario scenario = generator.getScenario();
         for (ReasonCode rule : ReasonCode.RULES) {
             boolean isChecked = seed % 2 == 0 || rule == ReasonCode.DISCONNECTOR_IN_TRAVEL || seed % 10 == 9;
-            scenario.setMode(rule, isChecked && rule.getDefaultMode() != RuleMode.DO_NOT_CHECK ? RuleMode.OVERRIDABLE : RuleMode.DO_NOT_CHECK);
+            scenario.setMode(
+                    rule,
+                    isChecked && rule.getDefaultMode() != RuleMode.DO_NOT_CHECK
+                            ? RuleMode.OVERRIDABLE
+                            : RuleMode.DO_NOT_CHECK);
         }
         long conflictCount = 0;
         for (int step = 0; step < COMMANDS_PER_SEED; step++) {
@@ -61,17 +69,24 @@ class ExposureTest {
     }
 
     private static int checkCommand(Scenario scenario, TestCommand command, long seed) {
-        Judgment judgment = new Kernel(scenario.getState()).judgeCommand(
-                new CommandRequest(Scenario.toCommand(command, scenario.getModel()), null, Map.of(), scenario.getModes()),
-                new LemmaProver(new ProofSearch(scenario.getState().getWorkspace(), 1_000_000)));
-        if (judgment.deviceRefusal() != null || judgment.violations().stream().anyMatch(claim -> claim.rule() == ReasonCode.TAGGED)) {
+        Judgment judgment = new Kernel(scenario.getState())
+                .judgeCommand(
+                        new CommandRequest(
+                                Scenario.toCommand(command, scenario.getModel()), null, Map.of(), scenario.getModes()),
+                        new LemmaProver(new ProofSearch(scenario.getState().getWorkspace(), 1_000_000)));
+        if (judgment.deviceRefusal() != null
+                || judgment.violations().stream().anyMatch(claim -> claim.rule() == ReasonCode.TAGGED)) {
             return 0;
         }
         Oracle oracle = new Oracle(scenario.getOracleState());
-        List<String> expected = Stream.concat(oracle.findBlockingPermits(command).stream(), oracle.findPreemptedPermits(command).stream())
-                .map(permit -> "P-" + permit.device()).toList();
-        assertThat(judgment.conflicts()).as(() -> "seed " + seed + ": " + command + "\n" + scenario)
-                .map(claim -> claim.permit().permitId()).containsAll(expected);
+        List<String> expected = Stream.concat(
+                        oracle.findBlockingPermits(command).stream(), oracle.findPreemptedPermits(command).stream())
+                .map(permit -> "P-" + permit.device())
+                .toList();
+        assertThat(judgment.conflicts())
+                .as(() -> "seed " + seed + ": " + command + "\n" + scenario)
+                .map(claim -> claim.permit().permitId())
+                .containsAll(expected);
         return expected.size();
     }
 }

@@ -16,16 +16,16 @@ import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
+import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.ProofSearch;
 import io.interlock.core.rules.oracle.Scenario;
 import io.interlock.core.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
-import io.interlock.core.model.Adjacency;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,15 +91,19 @@ class LargeGridTest {
         scenario.addPermit(dispatched, Phase.DISPATCHED);
         int point = model.getPoints().requireIndex(device);
         int station = model.getPointStation(point);
-        model.getStationPoints(station).forEach(silent -> scenario.setReading(model.getPoints().getId(silent), Reading.STALE));
+        model.getStationPoints(station)
+                .forEach(silent -> scenario.setReading(model.getPoints().getId(silent), Reading.STALE));
         TopologyState control = state.copy();
         control.removeOutstanding(point, "P-" + device);
         CommandEvaluator withoutPermit = new CommandEvaluator(control, RuleModes.DEFAULTS, ReadingAges.UNAVAILABLE);
 
         assertThat(streamAdjacentSwitches(station).mapToObj(this::createCommand))
-                .filteredOn(command -> withoutPermit.checkCommand(command).reasons().isEmpty())
+                .filteredOn(
+                        command -> withoutPermit.checkCommand(command).reasons().isEmpty())
                 .hasSizeGreaterThan(20)
-                .allSatisfy(command -> assertThat(scenario.createChecker().checkCommand(command).reasons()).isEmpty());
+                .allSatisfy(command -> assertThat(
+                                scenario.createChecker().checkCommand(command).reasons())
+                        .isEmpty());
     }
 
     private IntStream streamAdjacentSwitches(int station) {

@@ -100,7 +100,8 @@ final class ConflictCheck {
 
     private void addExposed(Category category, Int2ObjectMap<Set<Obligation>> unproven, Set<Obligation> candidates) {
         // The state rules cost more than the regions, which are usually empty.
-        if (unproven.isEmpty() || (getCondition(category) != Condition.VIOLATES_STATE_RULE && !countsConflict(category))) {
+        if (unproven.isEmpty()
+                || (getCondition(category) != Condition.VIOLATES_STATE_RULE && !countsConflict(category))) {
             return;
         }
         ExposedRegions finder = new ExposedRegions(movement, rules.facts(), checker);

@@ -4,27 +4,26 @@ import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.NONE;
+import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
 
 import io.interlock.core.kernel.Exposure.Extent;
 import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Domain;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Movement;
-import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import io.interlock.core.kernel.logic.Domain;
-import io.interlock.core.model.GridModel;
-import static io.interlock.core.kernel.network.Feature.SOURCE;
 
 /**
  * Finds, from the device of one movement, the nodes at which a permit has an {@link Exposure} to it.
@@ -57,7 +56,8 @@ record ExposedRegions(Movement movement, Facts facts, ClaimChecker checker) {
     }
 
     private boolean addRegion(Frame frame, IntList starts, Barrier barrier, IntList nodes) {
-        return checker.traversal().visitRegion(new WorldSet(facts), frame, starts, barrier, LONG_STEP_LIMIT, nodes::add);
+        return checker.traversal()
+                .visitRegion(new WorldSet(facts), frame, starts, barrier, LONG_STEP_LIMIT, nodes::add);
     }
 
     /** Returns both terminals of each traveling disconnector at one of {@code nodes}. */
@@ -65,7 +65,8 @@ record ExposedRegions(Movement movement, Facts facts, ClaimChecker checker) {
         Domain domain = new Domain(Frame.CONDUCTING, movement.node1(), TRAVELING_DISCONNECTOR, NONE);
         GridModel model = facts.getModel();
         IntStream devices = domain.listElementsAt(nodes, facts).intStream();
-        return IntArrayList.toList(devices.flatMap(point -> IntStream.of(model.getNode1(point), model.getNode2(point))));
+        return IntArrayList.toList(
+                devices.flatMap(point -> IntStream.of(model.getNode1(point), model.getNode2(point))));
     }
 
     /** Adds the nodes for the side of one terminal, or returns false. An earthing switch has no far terminal. */
