@@ -1,0 +1,46 @@
+# Two tiers
+
+## Problem
+
+In 2.0.0 every search ran on the leader's state thread. One request held it for up to 281 ms, and all others, emergency openings
+included, waited behind it. Even after the [local proofs](local-proofs.md), a few requests need a hundred times the mean work.
+
+## Design
+
+The state thread tries each request within one limit on all its work (`SearchAttempt`). A step takes 0.1 us in compiled code, and
+0.2-0.25 us in a cluster's first minute. A request that exceeds the limit goes to a worker, which has its own copy of the committed
+state. The worker's results are only hints: the state thread decides again on its current state, checks each proof, and evaluates
+each violating world. A hint that is no longer true is searched again, within a small allowance or on a worker.
+
+We did not validate a worker's read set. A search reads far more than its proof needs, so unrelated telemetry invalidates it.
+Checking proofs also leaves the trust argument as it was: the state thread's kernel alone authorizes.
+
+## Each change alone
+
+| Change | Measured | Kept |
+| --- | --- | --- |
+| Hints instead of read sets | Replayed traces, valid at the first attempt: restoration 159 of 178, half silent with a worker 500 changes behind 237 of 298, tenfold 141 of 152 | yes |
+| The tiers, together with the first local proofs | 32 cores, three alternating restorations: longest request on the state thread 94-112 to 11-21 ms | yes |
+| Workers update their permit index while idle | No gain visible above the noise of single runs: 35,000-45,000 steps took 7-8 ms before and 6-9 ms after | see below |
+| `ProofCache`: offer a command's latest proofs again | Mean steps: routine 739 to 669, restoration 3,126 to 2,897, crowded 5,652 to 5,551, tenfold 4,008 to 3,595. A worker's proof is checked once instead of twice | yes |
+| Three interleaved searches for a color change | Mean steps: routine 761 to 739, tenfold 4,126 to 4,008 | yes |
+
+`ProofCache` has a price: the kernel can walk far before it rejects an outdated cut. The worst routine request rose from 23,465 to
+78,569 steps. We had expected it to halve the hard requests, because a dispatch repeats its command. It did not move their p99.
+
+## What a second reader found
+
+- A repeated search replaced the earlier hints, and a timeout discarded the running one. Hints now accumulate as they are found.
+- A worker's "undecided" was believed even if it came from a far smaller budget.
+- All four repetitions could run before the entry that had outdated the hints was committed.
+- Openings waited behind other hard requests, and a new leader's requests behind its backlog of verifications.
+
+## Limits
+
+An attempt with hints has no hard limit on checking, because the alternative is a needless refusal. It is the longest work on the
+state thread. The next step would be to check proofs on the worker, and only compare their supports on the state thread. That needs
+formulas with an identity across threads, and adds to the kernel.
+
+A routine request takes 85 us of evaluator time at the median. Its profile is flat: checking proofs and building supports 25%,
+searching 23%, the permit index 14%, the permit's basis 10%, affected sections 6%. With no search at all, one thread would decide
+about 12,000 requests a second. 20,000 needs kernels on several threads, by the same next step.
