@@ -21,7 +21,8 @@ Checking proofs also leaves the trust argument as it was: the state thread's ker
 | --- | --- | --- |
 | Hints instead of read sets | Replayed traces, valid at the first attempt: restoration 159 of 178, half silent with a worker 500 changes behind 237 of 298, tenfold 141 of 152 | yes |
 | The tiers, together with the first local proofs | 32 cores, three alternating restorations: longest request on the state thread 94-112 to 11-21 ms | yes |
-| Workers update their permit index while idle | No gain visible above the noise of single runs: 35,000-45,000 steps took 7-8 ms before and 6-9 ms after | see below |
+| Workers update their permit index while idle | Median ns for a worker's step on three noisy 8-core machines: 327, 469 and 158 without it; 374, 341 and 171 with it | no (9586baf9) |
+| A first limit of 50,000 steps instead of 20,000 | Hard requests in a restoration: 75, 106 and 88 to 5, 4 and 28. The p99 relative to an empty entry: 1.15, 1.33 and 1.69 to 1.20, 1.32 and 1.44. Most hard requests had needed under 45,000 steps, and their second attempt alone took 2-7 ms | 40,000 |
 | `ProofCache`: offer a command's latest proofs again | Mean steps: routine 739 to 669, restoration 3,126 to 2,897, crowded 5,652 to 5,551, tenfold 4,008 to 3,595. A worker's proof is checked once instead of twice | yes |
 | Three interleaved searches for a color change | Mean steps: routine 761 to 739, tenfold 4,126 to 4,008 | yes |
 

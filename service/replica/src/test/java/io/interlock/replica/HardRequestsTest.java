@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
  * </pre>
  */
 class HardRequestsTest {
-    private static final int TRANSFORMER_COUNT = 8_000;
+    private static final int TRANSFORMER_COUNT = 16_000;
     private static final long ANSWER_DEADLINE_MS = 250;
     private static final ModelDefinition MODEL = createModel();
 

@@ -121,11 +121,6 @@ public final class Kernel {
         return new RuleCheck(movement, violation.facts(), createChecker(prover)).isIndependentOfUnknowns(violation);
     }
 
-    /** Does the work that the next judgment would need for the changes of the state so far. */
-    public void updateIndex(RuleModes modes, Prover prover) {
-        getIndex(modes).applyChanges(createChecker(prover));
-    }
-
     private ClaimChecker createChecker(Prover prover) {
         return new ClaimChecker(prover, traversal);
     }

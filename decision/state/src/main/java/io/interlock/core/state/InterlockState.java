@@ -460,12 +460,6 @@ public final class InterlockState implements OrderContext {
                 () -> RequestRouter.answerRequest(new DecisionContext(this, archive, logTimeMs, 0), submission));
     }
 
-    /** Brings the caches of {@link #searchHints} up to this version, so that a later request need not. */
-    public void updateSearchCaches() {
-        TopologyState topology = getTopology();
-        topology.getKernel().updateIndex(ruleModes, new ProofSearch(topology.getWorkspace(), Integer.MAX_VALUE));
-    }
-
     /** Returns a checker with this state's rule modes and tags on {@code topology}, such as a modified copy. */
     public SafetyChecker createChecker(TopologyState topology) {
         return new SafetyChecker(getTables(), getSupervision(), topology, ruleModes, logTimeMs, null);

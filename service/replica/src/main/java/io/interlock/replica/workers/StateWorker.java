@@ -19,16 +19,12 @@ import org.slf4j.LoggerFactory;
 final class StateWorker {
     private static final Logger LOGGER = LoggerFactory.getLogger(StateWorker.class);
 
-    /** Hard requests come in series, so a worker keeps its caches current for this many entries after a task. */
-    private static final int CACHE_UPDATE_ENTRY_COUNT = 5_000;
-
     private final Executor thread;
     private final ReplicaMetrics metrics;
     private final BiConsumer<String, Throwable> fatalErrorHandler;
     private final AtomicInteger pendingEntryCount = new AtomicInteger();
     private final AtomicInteger pendingTaskCount = new AtomicInteger();
     private @Nullable InterlockState state;
-    private long cacheUpdateEndVersion;
 
     /** {@code verifier} is the worker that checks {@code decision}, the one in {@code entry}; both may be null. */
     record Assignment(
@@ -68,9 +64,7 @@ final class StateWorker {
                     throw new IllegalStateException("the next entry does not follow version " + current.getVersion());
                 }
             }
-            if (pendingEntryCount.addAndGet(-assignments.size()) == 0 && current.getVersion() < cacheUpdateEndVersion) {
-                updateCaches(current);
-            }
+            pendingEntryCount.addAndGet(-assignments.size());
         });
     }
 
@@ -78,22 +72,9 @@ final class StateWorker {
     void runTask(Consumer<InterlockState> task) {
         pendingTaskCount.incrementAndGet();
         enqueueWork(() -> {
-            InterlockState current = Objects.requireNonNull(state);
             pendingTaskCount.decrementAndGet();
-            cacheUpdateEndVersion = current.getVersion() + CACHE_UPDATE_ENTRY_COUNT;
-            task.accept(current);
+ task.accept(Objects.requireNonNull(state));
         });
-    }
-
-    /** A fault of the prover must not stop the replica. */
-    private void updateCaches(InterlockState current) {
-        try {
-            current.updateSearchCaches();
-        } catch (RuntimeException e) {
-            cacheUpdateEndVersion = 0;
-            metrics.sequencerErrors().increment();
-            LOGGER.error("A worker could not update its caches", e);
-        }
     }
 
     private void enqueueWork(Runnable work) {
