@@ -3,26 +3,23 @@
 import { encodePath, getResource, getUser, submitRequest } from "./api.js";
 import { createActions, findAdministratorObstacle } from "./authority.js";
 import { proposeChange } from "./change-dialog.js";
+import { openApprovalDialog } from "./change-review.js";
 import { describeAction } from "./change-texts.js";
 import { createCountdown } from "./countdown.js";
 import { createConfirmedButton } from "./dialog.js";
 import { createBadge, createButton, createTabs, formatTime } from "./dom.js";
 import { createCursorTable, createLiveTable, createTablePage } from "./live-table.js";
 import { createRuleTable } from "./rule-table.js";
-import { approveToken, createTokenTable } from "./token-table.js";
+import { createTokenTable } from "./token-table.js";
 import { createUserTable } from "./user-table.js";
 
 function createChangeActions(change) {
   const path = encodePath`/v1/changes/${change.id}`;
   const subject = describeAction(change.action);
   const isOwn = change.proposedBy === getUser().name;
-  const approveButton =
-    change.action.type === "issueToken"
-      ? createButton("Approve…", () => approveToken(change, subject))
-      : createConfirmedButton("Approve", subject, () => submitRequest("POST", `${path}/approve`));
   return createActions(
     findAdministratorObstacle(),
-    !isOwn && approveButton,
+    !isOwn && createButton("Approve…", () => openApprovalDialog(change)),
     createConfirmedButton(isOwn ? "Withdraw" : "Reject", subject, () => submitRequest("DELETE", path)),
   );
 }

@@ -1,6 +1,7 @@
 // The parts of an alarm that the live list and the replay share.
 
 import { createBadge, createElement, createLongList, createStationLink, formatTime } from "./dom.js";
+import { createLoadLinks } from "./element-names.js";
 
 const COLLAPSED_SUBJECT_COUNT = 2;
 const PRIORITIES = ["CRITICAL", "HIGH", "MEDIUM", "LOW"];
@@ -52,12 +53,12 @@ export function createAlarmTime({ raisedAtWallTimeMs, firstRaisedAtWallTimeMs })
   ];
 }
 
-export function createAlarmSubjects({ station, points, elements, returnedIds, circuits }) {
+export function createAlarmSubjects({ code, station, points, elements, returnedIds, circuits }) {
   const describeCircuit = (id) => (Object.hasOwn(circuits, id) ? ` (${circuits[id]})` : "");
   return createLongList(
     [
       ...points.map((point) => [createStationLink(point, station, point), describeCircuit(point)]),
-      ...elements,
+      ...(code === "LOADS_LOST" ? createLoadLinks(elements) : elements),
       ...returnedIds.map((id) => createElement("span", { class: "muted" }, `${id}${describeCircuit(id)}: returned`)),
     ],
     COLLAPSED_SUBJECT_COUNT,

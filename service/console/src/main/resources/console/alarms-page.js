@@ -24,10 +24,11 @@ import {
 import { followList } from "./live-data.js";
 import { COMMAND_COLUMNS, createCursorTable, createLiveTable, createTablePage } from "./live-table.js";
 import {
+  createFilterQuery,
   createFilters,
   createPageLink,
+  createSignatures,
   formatCount,
-  listFilterValues,
   matchesText,
   STATION_COLUMN,
 } from "./page-parts.js";
@@ -45,7 +46,16 @@ const FILTERS = [
   { name: "text", label: "Station or equipment" },
 ];
 
-function createAlarmActions({ id, code, station, networkVersion, acknowledgedBy, attestations }) {
+function createAlarmActions({
+  id,
+  code,
+  station,
+  networkVersion,
+  message,
+  acknowledgedBy,
+  acknowledgedAtWallTimeMs,
+  attestations,
+}) {
   const obstacle = station ? findStationObstacle(station) : findOperatorObstacle();
   const hasSigned = attestations.some(({ user }) => user === getUser().name);
   const acknowledgeAlarm = () => submitRequest("POST", encodePath`/v1/alarms/${id}/acknowledge`, { networkVersion });
@@ -56,15 +66,20 @@ function createAlarmActions({ id, code, station, networkVersion, acknowledgedBy,
     "div",
     { "data-version": networkVersion },
     acknowledgedBy
-      ? createElement("small", {}, `Acknowledged by ${acknowledgedBy}`)
+      ? createElement(
+          "small",
+          {},
+          `Acknowledged by ${acknowledgedBy}`,
+          acknowledgedAtWallTimeMs && `, ${formatTime(acknowledgedAtWallTimeMs)}`,
+        )
       : createActions(obstacle, createConfirmedButton("Acknowledge", subject, acknowledgeAlarm)),
-    attestations.map(({ user, justification }) =>
-      createElement("p", { class: "muted" }, `Signed by ${user}: ${justification}`),
-    ),
+    createSignatures(attestations),
     acknowledgedBy &&
       createActions(
         obstacle ?? (hasSigned ? "A second operator must sign." : null),
         createConfirmedButton("Clear", `${subject}, signature ${attestations.length + 1} of 2`, clearAlarm, [
+          createElement("p", {}, message),
+          ...createSignatures(attestations),
           JUSTIFICATION_FIELD,
         ]),
       ),
@@ -165,14 +180,23 @@ function createMovementsPage(tabs, parameters) {
     Movement: COMMAND_COLUMNS.Command,
     "": ({ omittedCount }) => omittedCount > 0 && `after ${formatCount(omittedCount, "unarchived movement")}`,
   };
-  const table = createCursorTable("Uncommanded movements", columns, "/v1/movements", (page) => page.movements);
   const fields = [
     { name: "station", label: "Station" },
     { name: "device", label: "Switch" },
   ];
-  const applyFilters = () => table.setQuery([["cause", "UNCOMMANDED"], ...listFilterValues(fields, parameters)]);
-  applyFilters();
-  return createTablePage("heartbeat", [table], [tabs, createFilters(fields, parameters, applyFilters, "change")]);
+  const createQuery = () => [["cause", "UNCOMMANDED"], ...createFilterQuery(fields, parameters)];
+  const table = createCursorTable(
+    "Uncommanded movements",
+    columns,
+    "/v1/movements",
+    (page) => page.movements,
+    createQuery,
+  );
+  return createTablePage(
+    "heartbeat",
+    [table],
+    [tabs, createFilters(fields, parameters, table.showFirstPage, "change")],
+  );
 }
 
 export function createAlarmsPage({ parameters }) {

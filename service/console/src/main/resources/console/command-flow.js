@@ -5,6 +5,16 @@ import { encodePath, getResource, getUser, postQuery, submitRequest } from "./ap
 
 const POLL_INTERVAL_MS = 1000;
 const REMEDY_TIMEOUT_MS = 30_000;
+const REMEDY_LIFETIME_MS = 10_000;
+
+/** Only a dispatch is refused with these codes, so a preview says nothing about them. */
+const DISPATCH_CODE = /^(UNDELIVERABLE|SECTION_CHANGED|PERMIT_.*)$/;
+
+/** Identifies the cause of `reason`. Its message is unsuitable, because it contains ages. */
+function formatCauseKey({ code, mode, conflict, unknownDevices, references = [] }) {
+  const ids = [...unknownDevices.map(({ device }) => device), ...references.map(({ id }) => id)];
+  return JSON.stringify([code, mode, conflict?.permitId, ids.sort()]);
+}
 
 export function isOutstanding(permit) {
   return ["ISSUED", "DISPATCHED", "IN_DOUBT"].includes(permit?.state);
@@ -25,6 +35,7 @@ export async function isRepeatableOpening(permit) {
 }
 
 export class CommandFlow {
+  /** Once the command has ended, it is null or later than that end. */
   preview = null;
   previewError = null;
   decision = null;
@@ -35,6 +46,8 @@ export class CommandFlow {
   remedy = null;
   #isRefreshing = false;
   #pollTimeMs = -Infinity;
+  /** When the remedy is loaded again. It is infinite while none is requested, and during a request. */
+  #remedyDueTimeMs = Infinity;
   /** Counts the user's requests, so that a poll that began before one cannot undo its result. */
   #requestCount = 0;
 
@@ -68,16 +81,25 @@ export class CommandFlow {
   }
 
   async loadRemedy() {
+    this.#remedyDueTimeMs = Infinity;
     await this.#pollFields(async () => ({
       remedy: await postQuery("/v1/remedies", this.#getOperation(), { timeoutMs: REMEDY_TIMEOUT_MS }),
     }));
+    this.#remedyDueTimeMs = performance.now() + REMEDY_LIFETIME_MS;
     this.onChange();
+  }
+
+  /** Returns whether a cause of the refusal in `decision` has ended since. */
+  isRefusalOutdated() {
+    const causeKeys = this.preview?.reasons.map(formatCauseKey);
+    const hasEnded = (reason) => !DISPATCH_CODE.test(reason.code) && !causeKeys.includes(formatCauseKey(reason));
+    return Boolean(causeKeys && this.decision?.reasons.some(hasEnded));
   }
 
   /** Sets `fields` to the result of a request of the user. */
   applyReply(fields) {
     this.#requestCount++;
-    Object.assign(this, fields);
+    this.#assignFields(fields);
     this.onChange();
   }
 
@@ -89,7 +111,7 @@ export class CommandFlow {
     const isDue = performance.now() - this.#pollTimeMs >= POLL_INTERVAL_MS;
     this.#pollTimeMs = isDue ? performance.now() : this.#pollTimeMs;
     const loaders = [
-      isDue && !this.decision && this.#loadPreview,
+      isDue && !isOutstanding(this.permit) && this.#loadPreview,
       isDue && !this.permit && this.#findOwnPermit,
       isOutstanding(this.permit) && this.#loadPermit,
       (isOpenOverride(this.override) || (isDue && !this.permit)) && this.#loadOverride,
@@ -97,6 +119,9 @@ export class CommandFlow {
     this.#isRefreshing = true;
     await Promise.allSettled(loaders.filter(Boolean).map((loader) => this.#pollFields(loader)));
     this.#isRefreshing = false;
+    if (this.preview?.outcome === "REFUSED" && !this.permit && performance.now() >= this.#remedyDueTimeMs) {
+      this.#reloadRemedy();
+    }
     this.onChange();
   }
 
@@ -113,8 +138,7 @@ export class CommandFlow {
     const decision = await submitRequest("POST", path, request, isObsolete);
     this.applyReply({ decision, permit: decision.permit, isRepeatable: false, remedy: null });
     if (decision.outcome === "REFUSED") {
-      // After a failure, the view offers to load it again.
-      this.loadRemedy().catch(() => {});
+      this.#reloadRemedy();
     }
   }
 
@@ -122,15 +146,34 @@ export class CommandFlow {
     const requestCount = this.#requestCount;
     const fields = await loader.call(this);
     if (requestCount === this.#requestCount) {
-      Object.assign(this, fields);
+      this.#assignFields(fields);
     }
+  }
+
+  #assignFields(fields) {
+    const { decision, permit } = this;
+    Object.assign(this, fields);
+    if (!isOutstanding(this.permit) && (this.decision !== decision || isOutstanding(permit))) {
+      this.preview = null;
+    }
+  }
+
+  /** After a failure, the view offers to load the remedy again. */
+  #reloadRemedy() {
+    this.loadRemedy().catch(() => {
+      this.remedy = null;
+    });
   }
 
   async #loadPreview() {
     try {
       const preview = await postQuery("/v1/what-if", this.#getOperation());
-      const listCodes = (verdict) => verdict?.reasons.map((reason) => reason.code).join();
-      return { preview, remedy: listCodes(preview) === listCodes(this.preview) ? this.remedy : null };
+      const formatCauses = (verdict) => verdict?.reasons.map(formatCauseKey).join();
+      if (this.remedy && formatCauses(preview) !== formatCauses(this.preview ?? this.decision)) {
+        this.#remedyDueTimeMs = 0;
+        return { preview, remedy: null };
+      }
+      return { preview };
     } catch (error) {
       return { preview: null, previewError: error.message };
     }

@@ -7,8 +7,13 @@ import { createActions, findOperatorObstacle, findStationObstacle } from "./auth
 import { isOpenOverride, isOutstanding } from "./command-flow.js";
 import { createCountdown } from "./countdown.js";
 import { createBadge, createButton, createElement, formatTime } from "./dom.js";
-import { createCancelOverrideButton, createOverrideButton, describeOverrideState } from "./override-actions.js";
-import { createBasis, createLoadList, createReasons } from "./reasons.js";
+import {
+  createCancelOverrideButton,
+  createOverrideButton,
+  describeOverrideState,
+  isOverridable,
+} from "./override-actions.js";
+import { createBasis, createLoadList, createReasons, createRefusal } from "./reasons.js";
 import { createRemedy } from "./remedy-view.js";
 
 function createRequestActions(flow, obstacle) {
@@ -32,7 +37,7 @@ function createOverrideStage(flow, obstacle) {
   const setOverride = (reply) => flow.applyReply({ override: reply });
   const button = isOpenOverride(override)
     ? createCancelOverrideButton(override, setOverride)
-    : decision && createOverrideButton(decision, setOverride);
+    : decision && isOverridable(flow.preview ?? decision) && createOverrideButton(decision, setOverride);
   return [
     override &&
       override.state !== "CONSUMED" &&
@@ -52,12 +57,23 @@ function createPreview(flow) {
   );
   return [
     createElement("p", { class: "preview" }, "Would be ", createBadge(preview.outcome)),
-    createReasons(preview),
+    createRefusal(preview, preview.outcome === "REFUSED" && !flow.permit && createRemedy(flow)),
     loadsLost.length > 0 &&
       !isListedInReason &&
       createElement("div", { class: "note" }, createLoadList("Loads lost", loadsLost)),
-    preview.outcome === "REFUSED" && createRemedy(flow),
     createElement("p", { class: "muted" }, `Sections that would change color: ${colorChanges.length || "none"}`),
+  ];
+}
+
+function createOutdatedRefusal(flow) {
+  return [
+    createElement(
+      "details",
+      { class: "outdated" },
+      createElement("summary", {}, "The cause of this refusal has changed"),
+      createReasons(flow.decision),
+    ),
+    createPreview(flow),
   ];
 }
 
@@ -72,8 +88,8 @@ function createPermitStage(flow, obstacle) {
       createBadge(permit.state),
       isIssued && [" expires in ", createCountdown(permit.expiresAtLogTimeMs)],
     ),
-    permit.detail !== "" && createElement("p", {}, permit.detail),
-    createReasons(decision),
+    permit.detail !== "" && decision.reasons.length === 0 && createElement("p", {}, permit.detail),
+    flow.isRefusalOutdated() ? createOutdatedRefusal(flow) : permit.state !== "COMPLETED" && createRefusal(decision),
     isIssued &&
       createActions(
         obstacle,
@@ -91,7 +107,6 @@ function createPermitStage(flow, obstacle) {
 
 function createRefusalStage(flow, obstacle) {
   const { decision } = flow;
-  const [firstReason, ...otherReasons] = createReasons(decision).flat();
   return [
     createElement(
       "p",
@@ -100,18 +115,18 @@ function createRefusalStage(flow, obstacle) {
       createElement("small", {}, ` ${formatTime(decision.wallTimeMs)}`),
     ),
     createOverrideStage(flow, obstacle),
-    firstReason,
-    createRemedy(flow),
-    otherReasons,
+    flow.isRefusalOutdated() ? createOutdatedRefusal(flow) : createRefusal(decision, createRemedy(flow)),
   ];
 }
 
 /** `stationObstacle` says why the station accepts no command, if so. */
 export function createCommandView(flow, stationObstacle = null) {
-  const { command, decision, permit } = flow;
+  const { command, decision, permit, preview } = flow;
+  const isDone =
+    permit?.state === "COMPLETED" && (preview?.reasons.some(({ code }) => code === "ALREADY_IN_POSITION") ?? true);
   const obstacle = command.station ? findStationObstacle(command.station) : findOperatorObstacle();
   return [
-    !isOutstanding(permit) && permit?.state !== "COMPLETED" && createRequestActions(flow, obstacle ?? stationObstacle),
+    !isOutstanding(permit) && !isDone && createRequestActions(flow, obstacle ?? stationObstacle),
     decision?.replayed &&
       createElement(
         "p",

@@ -41,9 +41,9 @@ function replaceFieldNames(message, fields) {
 
 /**
  * Shows a form, and calls `submit` with its values. It stays open, with the error, if `submit` fails. `fields` may
- * also contain DOM nodes.
+ * also contain DOM nodes. Without `isCancellable`, only its submission closes it.
  */
-export function openDialog(title, fields, submitLabel, submit) {
+export function openDialog(title, fields, submitLabel, submit, { isCancellable = true } = {}) {
   const message = createElement("p", { class: "error-text", role: "alert" });
   const submitButton = createElement("button", { class: "primary" }, submitLabel);
   const backButton = createElement("button", { type: "button", onclick: () => dialog.close() }, "Back");
@@ -53,9 +53,11 @@ export function openDialog(title, fields, submitLabel, submit) {
     createElement("h2", {}, title),
     fields.map((field) => (field instanceof Node ? field : createField(field))),
     message,
-    createElement("div", { class: "actions" }, backButton, submitButton),
+    createElement("div", { class: "actions" }, isCancellable && backButton, submitButton),
   );
-  const dialog = createElement("dialog", { onclose: () => dialog.remove() }, form);
+  // A browser lets no page prevent a repeated Escape, so the dialog is opened again instead.
+  const onclose = () => (isCancellable || submitButton.disabled ? dialog.remove() : dialog.showModal());
+  const dialog = createElement("dialog", { onclose }, form);
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     submitButton.disabled = true;
@@ -65,6 +67,9 @@ export function openDialog(title, fields, submitLabel, submit) {
     } catch (error) {
       message.textContent = replaceFieldNames(error.message, fields);
       submitButton.disabled = false;
+      if (!dialog.contains(document.activeElement)) {
+        form.elements[0].focus();
+      }
     }
   });
   document.body.append(dialog);

@@ -50,6 +50,9 @@ export function updateChildren(element, ...children) {
       return kept ?? child;
     });
   for (const child of [...element.children].filter((oldChild) => !newChildren.includes(oldChild))) {
+    if (child.matches("details[open][class]")) {
+      newChildren.find((other) => other.className === child.className)?.setAttribute("open", "");
+    }
     child.remove();
   }
   for (const [index, child] of newChildren.entries()) {
@@ -67,17 +70,20 @@ export function createSvgElement(tag, attributes = {}, ...children) {
   return populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-/** Returns a button that is disabled while `action` runs, and that reports its failure. */
+/** Returns a button that ignores clicks while `action` runs, and reports its failure. `disabled` would drop the focus. */
 export function createButton(label, action, className = "") {
   const button = createElement("button", { type: "button", class: className }, label);
   button.addEventListener("click", async () => {
-    button.disabled = true;
+    if (button.ariaDisabled) {
+      return;
+    }
+    button.ariaDisabled = "true";
     try {
       await action();
     } catch (error) {
       showError(error);
     } finally {
-      button.disabled = false;
+      button.ariaDisabled = null;
     }
   });
   return button;

@@ -4,8 +4,8 @@
 import { addSignOutListener } from "./api.js";
 import { CommandFlow } from "./command-flow.js";
 import { createCommandView } from "./command-view.js";
-import { createButton, createElement, setChildren, updateChildren } from "./dom.js";
-import { isLoadBreaking, isSwitch } from "./equipment.js";
+import { createButton, createElement, createStationLink, setChildren, updateChildren } from "./dom.js";
+import { getElementType, isLoadBreaking, isSwitch } from "./equipment.js";
 import { createHeading, createLiveState, createTools } from "./equipment-details.js";
 import { getStationName } from "./station-names.js";
 import { createTripList, createUnknownReadings, SHADOW_MODE_TEXT } from "./station-status.js";
@@ -70,6 +70,25 @@ function startCommand({ action, synchronize = false }) {
   refreshCommand();
 }
 
+function getCurrentVerdict() {
+  return flow?.decision && !flow.isRefusalOutdated() ? flow.decision : flow?.preview;
+}
+
+/** It has no button, because an operator would expect it to act on the station shown. */
+function createRemoteSelection() {
+  const { id, name, station } = selected;
+  return [
+    createElement(
+      "p",
+      { class: "note remote-selection" },
+      "The selection is in another station. Return to ",
+      createStationLink(`${name} at ${getStationName(station)}`, station, id, getElementType(selected)),
+      " to operate it.",
+    ),
+    getCurrentVerdict() && createRefusal({ reasons: getCurrentVerdict().reasons }),
+  ];
+}
+
 function createSelectionView() {
   if (!selected) {
     return createElement(
@@ -81,21 +100,17 @@ function createSelectionView() {
   if (!stationState) {
     return [createHeading(selected), createElement("p", { class: "muted" }, "No current data.")];
   }
-  const isLocal = selected.station === stationState.station;
+  if (selected.station !== stationState.station) {
+    return createRemoteSelection();
+  }
   // Tags and other permits follow the command, so that its buttons do not move under the pointer when they change.
-  const [reading, ...restrictions] = isLocal ? createLiveState(selected, stationState, flow?.permit) : [];
+  const [reading, ...restrictions] = createLiveState(selected, stationState, flow?.permit);
   return [
-    !isLocal &&
-      createElement(
-        "p",
-        { class: "note remote-selection" },
-        `The selection is at ${getStationName(selected.station)}, not at the station shown.`,
-      ),
     createHeading(selected),
     reading,
-    flow && [createActionChoice(), createCommandView(flow, isLocal && stationState.shadow && SHADOW_MODE_TEXT)],
+    flow && [createActionChoice(), createCommandView(flow, stationState.shadow && SHADOW_MODE_TEXT)],
     restrictions,
-    isLocal && createTools(selected),
+    createTools(selected),
     flow && switchHistory?.device === selected.id && createSwitchHistory(switchHistory),
   ];
 }
@@ -106,11 +121,11 @@ function renderPanel() {
     createSelectionView(),
     stationState && [createTripList(stationState), createUnknownReadings(stationState)],
   );
-  const showsPreview = !flow?.decision || flow.permit?.state === "ISSUED";
+  const showsPreview = getCurrentVerdict() === flow?.preview || flow.permit?.state === "ISSUED";
   onSelectionChange({
     equipment: selected,
     command: flow?.command,
-    reasons: (flow?.decision ?? flow?.preview)?.reasons ?? [],
+    reasons: getCurrentVerdict()?.reasons ?? [],
     colorChanges: (showsPreview && flow?.preview?.colorChanges) || [],
   });
 }

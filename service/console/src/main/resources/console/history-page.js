@@ -2,10 +2,12 @@
 
 import { downloadFile } from "./api.js";
 import { findStationObstacle } from "./authority.js";
-import { createField } from "./dialog.js";
-import { createBadge, createButton, createElement, createTabs, formatTime, setPageParameters } from "./dom.js";
+import { createBadge, createButton, createElement, createTabs, formatTime } from "./dom.js";
 import { COMMAND_COLUMNS, createCursorTable, createTablePage } from "./live-table.js";
+import { TIME_FILTERS } from "./local-time.js";
 import { createOverrideButton } from "./override-actions.js";
+import { createFilterQuery, createFilters } from "./page-parts.js";
+import { linkReferences } from "./reasons.js";
 import { describeMovementCause, listDecisions } from "./switch-history.js";
 
 const EQUIPMENT_FILTERS = [
@@ -21,14 +23,13 @@ const DECISION_FILTERS = [
     label: "Decision",
     options: { "": "any", PERMITTED: "permitted", DISPATCHED: "dispatched", REFUSED: "refused" },
   },
-  { name: "from", label: "From", type: "datetime-local", max: "9999-12-31T23:59" },
-  { name: "to", label: "To", type: "datetime-local", max: "9999-12-31T23:59" },
+  ...TIME_FILTERS,
 ];
 
 function createExplanation(decision) {
   const { reasons, notes, basis, currentPermit } = decision;
   return [
-    [...reasons.map((reason) => reason.message), currentPermit?.detail, ...notes]
+    [...reasons.map((reason) => linkReferences(reason.message, reason.references)), currentPermit?.detail, ...notes]
       .filter(Boolean)
       .map((text) => createElement("p", {}, text)),
     basis && createElement("details", {}, createElement("summary", {}, "Why it was permitted"), basis.summary),
@@ -57,22 +58,10 @@ export function createHistoryPage({ parameters }) {
   const tabs = createTabs(["Decisions", "Movements"], parameters);
   const showsDecisions = tabs.selectedName === "Decisions";
   const filters = showsDecisions ? DECISION_FILTERS : EQUIPMENT_FILTERS;
+  const createQuery = () => createFilterQuery(filters, parameters);
   const table = showsDecisions
-    ? createCursorTable("Decisions", DECISION_COLUMNS, "/v1/decisions", listDecisions)
-    : createCursorTable("Movements", MOVEMENT_COLUMNS, "/v1/movements", (page) => page.movements);
-
-  function createQuery() {
-    const getValue = ({ name, type }) => (type ? new Date(parameters.get(name)).toJSON() : parameters.get(name));
-    return new URLSearchParams(
-      filters.filter(({ name }) => parameters.get(name)?.trim()).map((filter) => [filter.name, getValue(filter)]),
-    );
-  }
-
-  function applyFilter({ target }) {
-    parameters.set(target.name, target.value);
-    setPageParameters([...parameters].filter(([, value]) => value));
-    table.setQuery(createQuery());
-  }
+    ? createCursorTable("Decisions", DECISION_COLUMNS, "/v1/decisions", listDecisions, createQuery)
+    : createCursorTable("Movements", MOVEMENT_COLUMNS, "/v1/movements", (page) => page.movements, createQuery);
 
   function createExportButton(label, format) {
     return createButton(label, () =>
@@ -83,7 +72,6 @@ export function createHistoryPage({ parameters }) {
     );
   }
 
-  table.setQuery(createQuery());
   return createTablePage(
     "heartbeat",
     [table],
@@ -100,11 +88,7 @@ export function createHistoryPage({ parameters }) {
             createExportButton("Export JSON Lines", "jsonl"),
           ),
       ),
-      createElement(
-        "div",
-        { class: "filters", onchange: applyFilter },
-        filters.map((filter) => createField({ ...filter, value: parameters.get(filter.name) })),
-      ),
+      createFilters(filters, parameters, table.showFirstPage, "change"),
     ],
   );
 }

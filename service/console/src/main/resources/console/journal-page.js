@@ -3,7 +3,8 @@
 import { downloadFile } from "./api.js";
 import { createBadge, createButton, createElement, createLongList, formatConstant, formatTime } from "./dom.js";
 import { createCursorTable, createTablePage } from "./live-table.js";
-import { createFilters, createPageLink, listFilterValues } from "./page-parts.js";
+import { TIME_FILTERS } from "./local-time.js";
+import { createFilterQuery, createFilters, createPageLink } from "./page-parts.js";
 import { getStationName } from "./station-names.js";
 
 const COLLAPSED_STATION_COUNT = 2;
@@ -19,7 +20,6 @@ const KINDS = [
   "ALARM",
   "ADMINISTRATION",
 ];
-const TIME_FIELD = { type: "datetime-local", step: 1, max: "9999-12-31T23:59" };
 const FILTERS = [
   {
     name: "kinds",
@@ -30,8 +30,7 @@ const FILTERS = [
   { name: "station", label: "Station" },
   { name: "device", label: "Device" },
   { name: "user", label: "User" },
-  { name: "from", label: "From", ...TIME_FIELD },
-  { name: "to", label: "To", ...TIME_FIELD },
+  ...TIME_FILTERS,
 ];
 
 /** Returns the replay's parameters for `record`. A decision opens on the state that it was checked on. */
@@ -63,24 +62,18 @@ function selectDelimiter() {
 }
 
 export function createJournalPage({ parameters }) {
-  const table = createCursorTable("Journal", COLUMNS, "/v1/journal", (page) => page.records);
-  const listFilters = () =>
-    listFilterValues(FILTERS, parameters).map(([name, value]) => [
-      name,
-      name === "from" || name === "to" ? (new Date(value).toJSON() ?? value) : value,
-    ]);
-  const applyFilters = () => table.setQuery(listFilters());
+  const createQuery = () => createFilterQuery(FILTERS, parameters);
+  const table = createCursorTable("Journal", COLUMNS, "/v1/journal", (page) => page.records, createQuery);
   function exportJournal() {
     const query = new URLSearchParams([
-      ...listFilters(),
+      ...createQuery(),
       ["timeZone", Intl.DateTimeFormat().resolvedOptions().timeZone],
       ["delimiter", selectDelimiter()],
     ]);
     return downloadFile(`/v1/journal-export?${query}`, "journal.csv");
   }
-  const filters = createFilters(FILTERS, parameters, applyFilters, "change");
+  const filters = createFilters(FILTERS, parameters, table.showFirstPage, "change");
   filters.append(createElement("div", { class: "actions pager" }, createButton("Export CSV", exportJournal)));
-  applyFilters();
   const page = createTablePage("heartbeat", [table], filters);
   page.element.classList.add("journal");
   return page;

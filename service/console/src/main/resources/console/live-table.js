@@ -102,10 +102,12 @@ export function createLiveTable(title, columns, loadRows, options = {}) {
   };
 }
 
-/** Returns a table of the archive route `path`, whose pages have a `nextCursor`. `listRows` extracts the rows of one. */
-export function createCursorTable(title, columns, path, listRows) {
+/**
+ * Returns a table of the archive route `path`, whose pages have a `nextCursor`. `listRows` extracts the rows of one.
+ * Call `showFirstPage` when the result of `createQuery` changes.
+ */
+export function createCursorTable(title, columns, path, listRows, createQuery = () => []) {
   const actions = createElement("div", { class: "actions" });
-  let query = [];
   let cursors = [];
   let nextCursor = null;
 
@@ -114,10 +116,17 @@ export function createCursorTable(title, columns, path, listRows) {
     return table.reloadRows();
   }
 
+  async function loadPage() {
+    const parameters = new URLSearchParams([
+      ...createQuery(),
+      ...cursors.slice(-1).map((cursor) => ["cursor", cursor]),
+    ]);
+    return await getResource(`${path}?${parameters}`);
+  }
+
   async function loadRows() {
     const requestedCursors = cursors;
-    const parameters = new URLSearchParams([...query, ...cursors.slice(-1).map((cursor) => ["cursor", cursor])]);
-    const page = await getResource(`${path}?${parameters}`).catch((error) => ({ error }));
+    const page = await loadPage().catch((error) => ({ error }));
     if (requestedCursors === cursors) {
       nextCursor = page.nextCursor;
       updateChildren(
@@ -131,13 +140,7 @@ export function createCursorTable(title, columns, path, listRows) {
   }
 
   const table = createLiveTable(title, columns, loadRows, { actions });
-  return {
-    ...table,
-    setQuery(newQuery) {
-      query = newQuery;
-      showPage([]);
-    },
-  };
+  return { ...table, showFirstPage: () => showPage([]) };
 }
 
 /** Returns a page that reloads `tables` after each event of `types`, and periodically for changes that have no event. */

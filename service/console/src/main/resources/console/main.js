@@ -2,10 +2,13 @@
 
 import { addSignOutListener, getToken, getUser, reloadUser, signIn } from "./api.js";
 import { createElement, setChildren } from "./dom.js";
+import { clearElementNames } from "./element-names.js";
+import { trackFocus } from "./focus.js";
 import { createHeader } from "./header.js";
 import { createNoticeList } from "./notices.js";
 import { PAGES } from "./pages.js";
 import { diagnoseOutage, STATUS_POLL_INTERVAL_MS } from "./replica-status.js";
+import { loadRuleModes } from "./rule-modes.js";
 import { loadStationNames } from "./station-names.js";
 import { subscribeToEvents, unsubscribeFromEvents } from "./stream.js";
 
@@ -16,11 +19,12 @@ const outageCause = createElement("div");
 let page = null;
 let isDirectoryOutdated = false;
 
-/** Reads the station names and the user's authority, which an applied change can alter. */
+/** Reads the names, the rule modes and the user's authority, which an applied change can alter. */
 async function reloadDirectory() {
   isDirectoryOutdated = false;
+  clearElementNames();
   try {
-    await Promise.all([loadStationNames(), reloadUser()]);
+    await Promise.all([loadStationNames(), loadRuleModes(), reloadUser()]);
   } catch {
     isDirectoryOutdated = true;
   }
@@ -79,10 +83,13 @@ function showConsole(user) {
       return;
     }
     page.onEvent(type, data);
-    if (type === "heartbeat") {
+    if (type === "connected") {
+      notices.inbox.invalidate();
+    } else if (type === "heartbeat") {
       header.showHeartbeat(data);
+      notices.inbox.poll();
       if (isDirectoryOutdated) {
-        reloadDirectory();
+        reloadDirectory().then(notices.renderNotices);
       }
     }
   }
@@ -123,6 +130,7 @@ function suppressRepeatedClick(event) {
 }
 
 document.addEventListener("click", suppressRepeatedClick, { capture: true });
+trackFocus();
 
 setInterval(async () => {
   outageCause.textContent = document.body.dataset.freshness === "stale" ? await diagnoseOutage() : "";

@@ -1,12 +1,28 @@
-// Tells the user at once, on any page, what has happened to their permits and overrides, and which SCADA commands in
-// their area were refused. A notice stays until it is dismissed.
+// Tells the user at once, on any page, what awaits them, what has happened to their requests, and which SCADA commands
+// in their area were refused. The notice of an event stays until it is dismissed, and an inbox item at most as long as
+// its cause.
 
 import { hasAuthority } from "./authority.js";
+import { describeAction } from "./change-texts.js";
 import { createBadge, createButton, createElement, createStationLink, formatTime, updateChildren } from "./dom.js";
+import { followInbox } from "./inbox.js";
 import { createOverrideButton, describeOverrideState } from "./override-actions.js";
+import { createPageLink } from "./page-parts.js";
+import { linkReferences } from "./reasons.js";
 import { describeCommand } from "./station-names.js";
 
 const MAX_NOTICE_COUNT = 200;
+
+function describeOrder({ id, title, state, author, operator, approver, cancelledBy, stopReason }, user) {
+  const result =
+    state === "CANCELLED"
+      ? cancelledBy !== user.name && [createBadge(state), ` by ${cancelledBy}`, stopReason && `: ${stopReason}`]
+      : state === "READY" && [createBadge("APPROVED"), ` by ${approver}`];
+  return (
+    (operator ?? author) === user.name &&
+    result && ["Your order ", createPageLink(title, "orders", { id }), " ", result]
+  );
+}
 
 /** Returns false if the logged `resource` does not concern `user`. */
 function describeResource(resource, user) {
@@ -16,6 +32,7 @@ function describeResource(resource, user) {
     const isOwnCancellation = resource.detail === `Cancelled by ${user.name}.`;
     return (
       resource.holder === user.name &&
+      state !== "IN_DOUBT" &&
       !isOwnCancellation && ["Your permit to ", createLink(), " ", createBadge(state), ` ${resource.detail}`]
     );
   }
@@ -26,6 +43,21 @@ function describeResource(resource, user) {
       isReviewed && ["Your override to ", createLink(), " ", describeOverrideState(resource)]
     );
   }
+  if (type === "change") {
+    const { proposedBy, decidedBy, action } = resource;
+    return (
+      proposedBy === user.name &&
+      decidedBy !== user.name &&
+      state !== "PROPOSED" && [
+        `Your proposal "${describeAction(action)}" `,
+        createBadge(state),
+        decidedBy && ` by ${decidedBy}`,
+      ]
+    );
+  }
+  if (type === "order") {
+    return describeOrder(resource, user);
+  }
   return (
     type === "decision" &&
     hasAuthority(user, station) && [
@@ -33,47 +65,81 @@ function describeResource(resource, user) {
       createLink(),
       " ",
       createBadge(resource.outcome),
-      resource.reasons.map((reason) => ` ${reason.message}`),
+      " ",
+      linkReferences(resource.reasons[0].message, resource.reasons[0].references),
     ]
   );
 }
 
+function createNotice(key, text, ...actions) {
+  return createElement(
+    "div",
+    { class: "note", "data-key": key },
+    createElement("p", {}, text),
+    createElement("div", { class: "actions" }, actions),
+  );
+}
+
 export function createNoticeList(user) {
-  const noticesByKey = new Map();
-  const element = createElement("div", { class: "notices", role: "log" });
+  const eventsByKey = new Map();
+  let inboxNotices = [];
+  let dismissedItemKeys = new Set();
+  const list = createElement("div");
+  const listItemKeys = () => inboxNotices.flatMap(({ keys }) => keys);
+  const dismissAllButton = createButton("Dismiss all", () =>
+    dismissNotices([...eventsByKey.keys(), ...listItemKeys()]),
+  );
+  const inbox = followInbox((notices) => {
+    inboxNotices = notices;
+    dismissedItemKeys = new Set(listItemKeys().filter((key) => dismissedItemKeys.has(key)));
+    renderNotices();
+  });
 
   function dismissNotices(keys) {
     for (const key of keys) {
-      noticesByKey.delete(key);
+      if (!eventsByKey.delete(key)) {
+        dismissedItemKeys.add(key);
+      }
     }
+    renderNotices();
+  }
+
+  function renderNotices() {
+    const createDismissButton = (keys) => createButton("Dismiss", () => dismissNotices(keys));
     updateChildren(
-      element,
-      noticesByKey.size > 1 &&
-        createButton(`Dismiss all ${noticesByKey.size}`, () => dismissNotices([...noticesByKey.keys()])),
-      [...noticesByKey.values()].reverse(),
+      list,
+      inboxNotices
+        .filter(({ keys }) => keys.some((key) => !dismissedItemKeys.has(key)))
+        .map(({ keys, text }) => createNotice(keys.join(), text, createDismissButton(keys))),
+      [...eventsByKey]
+        .reverse()
+        .map(([key, { resource, wallTimeMs }]) =>
+          createNotice(
+            key,
+            describeResource(resource, user),
+            createElement("time", { class: "muted" }, formatTime(wallTimeMs)),
+            resource.type === "decision" && createOverrideButton(resource),
+            createDismissButton([key]),
+          ),
+        ),
     );
+    dismissAllButton.textContent = `Dismiss all ${list.childElementCount}`;
+    dismissAllButton.hidden = list.childElementCount < 2;
   }
 
-  function showEvent({ resource, wallTimeMs }) {
+  function showEvent(event) {
     // A later state replaces the notice of a resource, and a SCADA's retry that of its first attempt.
-    const key = resource.id ?? resource.device;
-    const text = describeResource(resource, user);
-    noticesByKey.delete(key);
-    if (text) {
-      const actions = createElement(
-        "div",
-        { class: "actions" },
-        createElement("time", { class: "muted" }, formatTime(wallTimeMs)),
-        resource.type === "decision" && createOverrideButton(resource),
-        createButton("Dismiss", () => dismissNotices([key])),
-      );
-      noticesByKey.set(
-        key,
-        createElement("div", { class: "note", "data-key": key }, createElement("p", {}, text), actions),
-      );
+    const key = event.resource.id ?? event.resource.device;
+    const wasListed = eventsByKey.delete(key);
+    inbox.invalidate(event.resource);
+    if (describeResource(event.resource, user)) {
+      eventsByKey.set(key, event);
     }
-    dismissNotices([...noticesByKey.keys()].slice(0, -MAX_NOTICE_COUNT));
+    if (wasListed || eventsByKey.has(key)) {
+      dismissNotices([...eventsByKey.keys()].slice(0, -MAX_NOTICE_COUNT));
+    }
   }
 
-  return { element, showEvent };
+  const element = createElement("div", { class: "notices", role: "log" }, list, dismissAllButton);
+  return { element, inbox, showEvent, renderNotices };
 }

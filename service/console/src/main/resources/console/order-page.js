@@ -77,6 +77,7 @@ function createHeading(order) {
     order.reverses && `reverses the approved order ${order.reverses}`,
     order.approver && `approved by ${order.approver}`,
     order.operator && `run by ${order.operator}`,
+    order.handedOverBy && `handed over by ${order.handedOverBy}`,
     order.cancelledBy && `cancelled by ${order.cancelledBy}`,
   ];
   return [

@@ -2,12 +2,11 @@
 
 import { encodePath, getResource, getUser } from "./api.js";
 import { CommandFlow, isOutstanding } from "./command-flow.js";
-import { resolveElement } from "./element-names.js";
+import { findElement } from "./element-names.js";
 import { createPoller } from "./live-data.js";
 import { STUDY_OPTIONS } from "./step-report.js";
 
 const CHECK_INTERVAL_MS = 1500;
-const MAX_STATION_LOOKUPS_PER_LOAD = 40;
 
 export function isActiveOrder(order) {
   return !["COMPLETED", "CANCELLED"].includes(order.state);
@@ -185,13 +184,12 @@ export class OrderRun {
 
   /** The check names only the stations of the steps that it reaches. */
   async #lookUpStations() {
-    const devices = [...new Set(this.order?.steps.map((step) => step.device))]
-      .filter((device) => !this.#stationByDevice.has(device))
-      .slice(0, MAX_STATION_LOOKUPS_PER_LOAD);
-    for (const device of devices) {
-      const element = await resolveElement(["SWITCH"], device).catch(() => null);
-      this.#stationByDevice.set(device, element?.station);
-    }
+    const devices = [...new Set(this.order?.steps.map((step) => step.device))].filter(
+      (device) => !this.#stationByDevice.has(device),
+    );
+    const lookUpStation = async (device) =>
+      this.#stationByDevice.set(device, (await findElement("SWITCH", device))?.station);
+    await Promise.all(devices.map(lookUpStation));
     if (devices.length > 0) {
       this.onChange();
     }

@@ -1,12 +1,14 @@
 // The dialogs that request, approve and end an override.
 
-import { encodePath, getUser, submitRequest } from "./api.js";
+import { encodePath, getUser, postQuery, submitRequest } from "./api.js";
 import { JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
-import { createBadge, createButton, createElement, showNotification } from "./dom.js";
-import { createReasons } from "./reasons.js";
+import { createBadge, createButton, createElement, formatConstant, showNotification } from "./dom.js";
+import { createNote, createSignatures, formatCount } from "./page-parts.js";
+import { createLoadList, createReasons } from "./reasons.js";
+import { findRuleMode } from "./rule-modes.js";
 import { describeCommand } from "./station-names.js";
 
-function isOverridable({ outcome, reasons }) {
+export function isOverridable({ outcome, reasons }) {
   return outcome === "REFUSED" && reasons.every((reason) => reason.mode === "OVERRIDABLE" && !reason.dependsOnUnknown);
 }
 
@@ -37,6 +39,7 @@ export function createOverrideButton(decision, onReply = confirmRequest) {
     submitRequest("POST", "/v1/overrides", { decisionId, justification }).then(onReply);
   return (
     isOverridable(decision) &&
+    decision.reasons.every(({ code }) => findRuleMode(code, decision) !== "LOCKED") &&
     createKeyedButton(decisionId, "Override…", () =>
       openDialog(
         `Override the refusal to ${describeCommand(decision)}`,
@@ -48,13 +51,39 @@ export function createOverrideButton(decision, onReply = confirmRequest) {
   );
 }
 
+function describeColor({ color, certainty }) {
+  return `${certainty === "POSSIBLE" ? "possibly " : ""}${formatConstant(color)}`;
+}
+
+/** Returns what the command of `override` would do on the present state. */
+async function loadEffects({ device, action, synchronize, reasons }) {
+  const preview = await postQuery("/v1/what-if", { device, action, synchronize });
+  const transitions = Map.groupBy(
+    preview.colorChanges,
+    ({ before, after }) => `from ${describeColor(before)} to ${describeColor(after)}`,
+  );
+  const isNew = (reason) => reason.mode === "LOCKED" || reasons.every(({ code }) => code !== reason.code);
+  return createElement(
+    "section",
+    { class: "effects" },
+    createElement("h3", {}, "Effects on the present state"),
+    transitions.size === 0 && createElement("p", {}, "No section changes color."),
+    [...transitions].map(([text, changes]) =>
+      createElement("p", {}, `${formatCount(changes.length, "section")} ${text}`),
+    ),
+    preview.loadsLost.length > 0 && createNote(createLoadList("Loads lost", preview.loadsLost)),
+    createReasons({ ...preview, reasons: preview.reasons.filter(isNew) }),
+  );
+}
+
 export function createApproveOverrideButton(override) {
-  return createKeyedButton(override.id, "Approve…", () => {
+  return createKeyedButton(override.id, "Approve…", async () => {
     const details = createElement(
       "div",
       {},
-      createElement("p", {}, `${override.requestedBy}: ${override.justification}`),
+      createSignatures([{ user: override.requestedBy, justification: override.justification }]),
       createReasons(override),
+      await loadEffects(override),
     );
     for (const list of details.querySelectorAll("details")) {
       list.open = true;

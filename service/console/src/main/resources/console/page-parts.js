@@ -27,6 +27,13 @@ export function createNote(...content) {
   return createElement("div", { class: "note" }, content);
 }
 
+/** Returns who has signed a request that needs two users, and why. */
+export function createSignatures(attestations) {
+  return attestations.map(({ user, justification }) =>
+    createElement("p", { class: "signature user-text" }, `Signed by ${user}: ${justification}`),
+  );
+}
+
 export function createProgress(value, max) {
   return createElement(
     "span",
@@ -63,7 +70,7 @@ export function createFilters(fields, parameters, onChange, eventType = "input")
   return createElement(
     "div",
     { class: "filters", [`on${eventType}`]: applyFilter },
-    fields.map((field) => createField({ ...field, value: parameters.get(field.name) })),
+    fields.map((field) => createField({ ...field, parse: null, value: parameters.get(field.name) })),
   );
 }
 
@@ -76,7 +83,10 @@ export function matchesText(parameters, ...texts) {
     .every((word) => content.includes(word));
 }
 
-/** Returns the name and value of each of `fields` that is not blank in `parameters`. */
-export function listFilterValues(fields, parameters) {
-  return fields.map(({ name }) => [name, parameters.get(name)?.trim()]).filter(([, value]) => value);
+/** Returns the query of those `fields` that are not blank in `parameters`. A field's `parse` converts its text, or throws. */
+export function createFilterQuery(fields, parameters) {
+  const getText = ({ name }) => parameters.get(name)?.trim();
+  return new URLSearchParams(
+    fields.filter(getText).map((field) => [field.name, field.parse?.(getText(field)) ?? getText(field)]),
+  );
 }

@@ -7,10 +7,12 @@ import { createCountdown } from "./countdown.js";
 import { createConfirmedButton, JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
 import { createBadge, createButton, createElement, formatTime } from "./dom.js";
 import { COMMAND_COLUMNS, createLiveTable, createTablePage } from "./live-table.js";
+import { createSignatures } from "./page-parts.js";
 import { createBasis, createReasons } from "./reasons.js";
 import { describeCommand } from "./station-names.js";
 
 const RESULT_PAGE_ROW_COUNT = 10;
+const RESULT_COUNT = 50;
 
 const RELEASE_FIELDS = [
   { name: "driveDisabled", label: "I attest that the device's drive is disabled", type: "checkbox", required: true },
@@ -24,7 +26,7 @@ const PERMIT_COLUMNS = {
   Requested: (permit) => formatTime(permit.issuedAtWallTimeMs),
   Detail: (permit) => [
     permit.state === "ISSUED" ? ["Expires in ", createCountdown(permit.expiresAtLogTimeMs)] : permit.detail,
-    permit.attestations.map((attestation) => ` Release signed by ${attestation.user}.`),
+    createSignatures(permit.attestations),
   ],
 };
 
@@ -66,7 +68,11 @@ function createReleaseActions(permit, user) {
     submitRequest("POST", encodePath`/v1/permits/${permit.id}/release`, { justification, driveDisabled: true });
   return createActions(
     hasSigned ? "A second operator must sign." : findStationObstacle(permit.station),
-    createConfirmedButton("Sign release", describeCommand(permit), releasePermit, RELEASE_FIELDS),
+    createConfirmedButton("Sign release", describeCommand(permit), releasePermit, [
+      createElement("p", {}, permit.detail),
+      ...createSignatures(permit.attestations),
+      ...RELEASE_FIELDS,
+    ]),
   );
 }
 
@@ -84,8 +90,12 @@ function createRepeatAction(permit) {
 
 function createResultTable(title, filters) {
   const query = new URLSearchParams(filters);
+  // Refusals are excluded by the search, because they would fill its page.
+  const loadPermits = async (outcome) =>
+    (await getResource(`/v1/decisions?${new URLSearchParams({ ...filters, outcome, limit: RESULT_COUNT })}`))
+      .currentPermits;
   const loadEndedPermits = async () =>
-    Object.values((await getResource(`/v1/decisions?${query}`)).currentPermits)
+    Object.values(Object.assign(...(await Promise.all(["PERMITTED", "DISPATCHED"].map(loadPermits)))))
       .filter((permit) => !isOutstanding(permit))
       .sort((first, second) => second.networkVersion - first.networkVersion);
   return createLiveTable(title, PERMIT_COLUMNS, loadEndedPermits, {

@@ -13,7 +13,8 @@ import {
 } from "./dom.js";
 import { createPoller } from "./live-data.js";
 import { COMMAND_COLUMNS, createCursorTable, createLiveTable, createTablePage } from "./live-table.js";
-import { createFigures, createFilters, createNote, createPageLink, listFilterValues } from "./page-parts.js";
+import { createFigures, createFilterQuery, createFilters, createNote, createPageLink } from "./page-parts.js";
+import { linkReferences } from "./reasons.js";
 import { getStationName } from "./station-names.js";
 import { describeMovementCause } from "./switch-history.js";
 
@@ -46,7 +47,8 @@ const OBSERVATION_COLUMNS = {
   Movement: COMMAND_COLUMNS.Command,
   Cause: describeMovementCause,
   "Would be": (row) => createBadge(row.outcome),
-  Reasons: (row) => row.reasons.map((reason) => createElement("p", {}, reason.message)),
+  Reasons: (row) =>
+    row.reasons.map((reason) => createElement("p", {}, linkReferences(reason.message, reason.references))),
 };
 
 const OBSERVATION_FILTERS = [
@@ -121,16 +123,20 @@ function createReportPage(tabs) {
 }
 
 function createObservationsPage(tabs, parameters) {
-  const table = createCursorTable("Observations", OBSERVATION_COLUMNS, "/v1/observations", (page) => page.observations);
-  const createQuery = () => new URLSearchParams(listFilterValues(OBSERVATION_FILTERS, parameters));
-  const applyFilters = () => table.setQuery(createQuery());
-  applyFilters();
+  const createQuery = () => createFilterQuery(OBSERVATION_FILTERS, parameters);
+  const table = createCursorTable(
+    "Observations",
+    OBSERVATION_COLUMNS,
+    "/v1/observations",
+    (page) => page.observations,
+    createQuery,
+  );
   return createTablePage(
     "heartbeat",
     [table],
     [
       createToolbar(tabs, () => downloadFile(`/v1/observation-export?${createQuery()}`, "observations.csv")),
-      createFilters(OBSERVATION_FILTERS, parameters, applyFilters, "change"),
+      createFilters(OBSERVATION_FILTERS, parameters, table.showFirstPage, "change"),
     ],
   );
 }

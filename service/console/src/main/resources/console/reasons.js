@@ -1,16 +1,45 @@
 // Why a command is refused or permitted, with links to the stations and devices involved.
 
 import { createBadge, createElement, createLongList, createStationLink, formatConstant } from "./dom.js";
+import { createLoadLinks } from "./element-names.js";
+import { formatCount } from "./page-parts.js";
 import { getStationName } from "./station-names.js";
 
 const COLLAPSED_DEVICE_COUNT = 2;
+const SENTENCE_BOUNDARY = /(?<=\. )/;
 
 function createReadingItem(device, station, reading) {
-  return [createStationLink(device, station, device), ` is ${formatConstant(reading)}`];
+  return [
+    createStationLink(`${device} at ${getStationName(station)}`, station, device),
+    ` is ${formatConstant(reading)}`,
+  ];
 }
 
 export function createLoadList(title, loads) {
-  return [createElement("strong", {}, `${title} (${loads.length})`), createLongList(loads)];
+  return [createElement("strong", {}, `${title} (${loads.length})`), createLongList(createLoadLinks(loads))];
+}
+
+/** Splits `message` into strings, and links for the texts of `references`. A longer text takes precedence. */
+export function linkReferences(message, references = []) {
+  let parts = [message];
+  for (const { text, station, id } of references.toSorted((first, second) => second.text.length - first.text.length)) {
+    const insertLinks = (part) =>
+      part.split(text).flatMap((piece, index) => (index === 0 ? piece : [createStationLink(text, station, id), piece]));
+    parts = parts.flatMap((part) => (typeof part === "string" ? insertLinks(part) : part));
+  }
+  return parts;
+}
+
+/** The first sentence has the cause and the remedy. A full stop inside a linked name does not end it. */
+function createMessage({ message, references }) {
+  const parts = linkReferences(message, references).flatMap((part) =>
+    typeof part === "string" ? part.split(SENTENCE_BOUNDARY) : part,
+  );
+  const leadLength = parts.findIndex((part) => typeof part === "string" && part.endsWith(". ")) + 1 || parts.length;
+  return [
+    createElement("p", { class: "lead" }, parts.slice(0, leadLength)),
+    leadLength < parts.length && createElement("p", {}, parts.slice(leadLength)),
+  ];
 }
 
 function createReason(reason) {
@@ -19,7 +48,7 @@ function createReason(reason) {
   return createElement(
     "div",
     { class: "reason", "data-code": code },
-    createElement("p", {}, reason.message),
+    createMessage(reason),
     createElement(
       "p",
       { class: "muted" },
@@ -45,6 +74,23 @@ function createReason(reason) {
 /** `verdict` is a decision, a what-if result, an override, a plan or a schedule step. */
 export function createReasons(verdict) {
   return [verdict.reasons.map(createReason), verdict.notes?.map((note) => createElement("p", { class: "note" }, note))];
+}
+
+/** Returns the decisive first reason, then `remedy`, and the other reasons collapsed. */
+export function createRefusal(verdict, remedy) {
+  const [[firstReason, ...otherReasons], notes] = createReasons(verdict);
+  return [
+    firstReason,
+    remedy,
+    otherReasons.length > 0 &&
+      createElement(
+        "details",
+        { class: "other-reasons" },
+        createElement("summary", {}, formatCount(otherReasons.length, "more reason")),
+        otherReasons,
+      ),
+    notes,
+  ];
 }
 
 /** Returns why a decision permits its command. */

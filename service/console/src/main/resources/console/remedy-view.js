@@ -2,10 +2,12 @@
 
 import { createButton, createElement, createLongList } from "./dom.js";
 import { openRemedyPlan } from "./plan-links.js";
+import { createStepLink } from "./step-report.js";
 
 function createSteps({ plan, clearsRefusal }) {
   const createStep = (step, index) => [
-    `${index + 1}. ${step.action} ${step.device}`,
+    `${index + 1}. `,
+    createStepLink(step),
     plan.overrides.some((override) => override.step === index + 1) &&
       createElement("small", {}, " (needs an override)"),
   ];

@@ -1,13 +1,9 @@
 // The time slider of the replay, with its time field and step buttons.
 
-import { createButton, createElement, formatTime } from "./dom.js";
+import { createButton, createElement, formatTime, showError } from "./dom.js";
+import { formatLocalTime, parseLocalTime, TIME_INPUT_ATTRIBUTES } from "./local-time.js";
 
 const SPANS_MS = { "10 min": 600_000, "1 h": 3_600_000, "1 day": 86_400_000, "All retained": Infinity };
-
-/** Returns the value of a datetime-local input. */
-export function formatLocalTime(wallTimeMs) {
-  return new Date(wallTimeMs - new Date(wallTimeMs).getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
-}
 
 /** `onTime(wallTimeMs)` selects a time, and `onEventStep(direction)` the previous (-1) or next (1) journal record. */
 export function createReplayControls(onTime, onEventStep) {
@@ -22,12 +18,10 @@ export function createReplayControls(onTime, onEventStep) {
     oninput: () => selectTime(slider.valueAsNumber),
   });
   const timeInput = createElement("input", {
-    type: "datetime-local",
+    ...TIME_INPUT_ATTRIBUTES,
     name: "time",
-    step: 1,
-    max: "9999-12-31T23:59",
     "aria-label": "Date and time",
-    onchange: () => timeInput.value && selectTime(new Date(timeInput.value).getTime()),
+    onchange: selectTypedTime,
   });
   const spanSelect = createElement(
     "select",
@@ -38,6 +32,14 @@ export function createReplayControls(onTime, onEventStep) {
   function selectTime(newTimeMs) {
     timeMs = newTimeMs;
     onTime(newTimeMs);
+  }
+
+  function selectTypedTime() {
+    try {
+      selectTime(timeInput.value.trim() ? parseLocalTime(timeInput.value) : timeMs);
+    } catch (error) {
+      showError(error);
+    }
   }
 
   function centerSlider() {

@@ -13,9 +13,9 @@ import {
 import { isSwitch } from "./equipment.js";
 import { createHeading, createReading } from "./equipment-details.js";
 import { createReplayParameters } from "./journal-page.js";
+import { formatLocalTime } from "./local-time.js";
 import { createFigures, createPageLink, sumField } from "./page-parts.js";
-import { createLoadList, createReasons } from "./reasons.js";
-import { formatLocalTime } from "./replay-controls.js";
+import { createLoadList, createRefusal } from "./reasons.js";
 import { describeCommand, getStationName } from "./station-names.js";
 import { createTripList } from "./station-status.js";
 import { createTagWarning, getTagTarget } from "./tag-actions.js";
@@ -106,7 +106,7 @@ function createPreview({ equipment, operation, preview }, onOperation) {
     ),
     preview && [
       createElement("p", { class: "preview" }, "Would have been ", createBadge(preview.outcome)),
-      createReasons(preview),
+      createRefusal(preview),
       preview.outcome !== "REFUSED" &&
         preview.loadsLost.length > 0 &&
         createElement("div", { class: "note" }, createLoadList("Loads lost", preview.loadsLost)),

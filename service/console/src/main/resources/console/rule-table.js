@@ -1,11 +1,11 @@
 // The mode of each rule, for the grid and for single stations and devices.
 
-import { getResource } from "./api.js";
 import { createActions, findAdministratorObstacle } from "./authority.js";
 import { proposeChange } from "./change-dialog.js";
 import { createBadge, createButton, formatConstant } from "./dom.js";
 import { resolveElement } from "./element-names.js";
 import { createLiveTable } from "./live-table.js";
+import { loadRuleModes } from "./rule-modes.js";
 import { getStationName } from "./station-names.js";
 
 const MODES = ["LOCKED", "OVERRIDABLE", "DO_NOT_CHECK"];
@@ -17,15 +17,12 @@ const COLUMNS = {
 };
 
 async function loadSettings() {
-  const [{ modes, stations, devices }, defaults] = await Promise.all([
-    getResource("/v1/rules"),
-    getResource("/v1/rule-defaults"),
-  ]);
+  const { modes, stations, devices, defaults } = await loadRuleModes();
   const scopes = [
     ...Object.entries(devices).map(([device, settings]) => [`device ${device}`, settings]),
     ...Object.entries(stations).map(([station, settings]) => [`station ${getStationName(station)}`, settings]),
     ["the grid", modes],
-    ["the grid, by default", Object.fromEntries(Object.entries(defaults.modes).filter(([rule]) => !(rule in modes)))],
+    ["the grid, by default", Object.fromEntries(Object.entries(defaults).filter(([rule]) => !(rule in modes)))],
   ];
   return scopes.flatMap(([scope, settings]) => Object.entries(settings).map(([rule, mode]) => ({ rule, mode, scope })));
 }
@@ -35,9 +32,9 @@ function createOptions(constants) {
 }
 
 async function setRuleMode() {
-  const defaults = await getResource("/v1/rule-defaults");
+  const { defaults } = await loadRuleModes();
   const fields = [
-    { name: "rule", label: "Rule", options: createOptions(Object.keys(defaults.modes)) },
+    { name: "rule", label: "Rule", options: createOptions(Object.keys(defaults)) },
     { name: "mode", label: "Mode", options: { ...createOptions(MODES), "": "remove the setting" } },
     { name: "scope", label: "Station or switch; empty for the whole grid" },
   ];

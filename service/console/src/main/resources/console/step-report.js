@@ -3,6 +3,7 @@
 import { getUser } from "./api.js";
 import { findOperatorObstacle, hasAuthority } from "./authority.js";
 import { createBadge, createElement, createStationLink } from "./dom.js";
+import { createElementLink } from "./element-names.js";
 import { createNote } from "./page-parts.js";
 import { createReasons } from "./reasons.js";
 import { getStationName } from "./station-names.js";
@@ -25,6 +26,10 @@ export function formatAction(step) {
   return step.synchronize ? "SYNCHRONIZE" : step.action;
 }
 
+export function createStepLink(step) {
+  return [`${formatAction(step)} `, createElementLink("SWITCH", step.device)];
+}
+
 export function createVerdict({ result }) {
   return result && createBadge(result.needsOverride ? "NEEDS_OVERRIDE" : result.outcome);
 }
@@ -41,7 +46,7 @@ export function formatStepNumbers(numbers) {
   return `${numbers.length === 1 ? "step" : "steps"} ${ranges.join(", ")}`;
 }
 
-function createRefusal(result) {
+function createRefusedStep(result) {
   return createElement(
     "details",
     { class: "refused-step", open: !result.needsOverride },
@@ -68,8 +73,8 @@ export function createConclusion({ safe, executable, steps }) {
       safe ? createBadge("SAFE") : verdict,
       createElement("small", {}, " · The check covers topology, not loading or stability."),
     ),
-    !executable && createRefusal(steps.at(-1)),
-    overridden.map(createRefusal),
+    !executable && createRefusedStep(steps.at(-1)),
+    overridden.map(createRefusedStep),
   ];
 }
 

@@ -4,7 +4,7 @@ import { getResource, postQuery } from "./api.js";
 import { createActions, findOperatorObstacle } from "./authority.js";
 import { openDialog } from "./dialog.js";
 import { createBadge, createButton, createElement, createLongList, formatConstant, setChildren } from "./dom.js";
-import { resolveElement } from "./element-names.js";
+import { createLoadLinks, resolveElement } from "./element-names.js";
 import { createLiveTable } from "./live-table.js";
 import { isActiveOrder } from "./order-run.js";
 import {
@@ -18,7 +18,7 @@ import {
 import { createReleaseTable } from "./releases.js";
 import { APPROVAL_FIELD, createPlanNotes, createStudy } from "./schedule-view.js";
 import { getStationName } from "./station-names.js";
-import { formatAction, STUDY_OPTIONS } from "./step-report.js";
+import { createStepLink, STUDY_OPTIONS } from "./step-report.js";
 
 const PAGE_ROW_COUNT = 10;
 const COLLAPSED_ITEM_COUNT = 2;
@@ -27,20 +27,16 @@ const ORDER_COLUMNS = {
   Order: (order) => order.number,
   Purpose: (order) => formatConstant(order.purpose),
   ...STATION_COLUMN,
-  Steps: ({ steps }) =>
-    createLongList(
-      steps.map((step) => `${formatAction(step)} ${step.device}`),
-      COLLAPSED_ITEM_COUNT,
-    ),
+  Steps: ({ steps }) => createLongList(steps.map(createStepLink), COLLAPSED_ITEM_COUNT),
   "Waits for": (order) => createElement("p", {}, order.waitsFor.join(", ")),
-  Restores: (order) => createLongList(order.restoredLoads, COLLAPSED_ITEM_COUNT),
+  Restores: (order) => createLongList(createLoadLinks(order.restoredLoads), COLLAPSED_ITEM_COUNT),
   "": (order) => order.overrides.length > 0 && createBadge("NEEDS_OVERRIDE"),
 };
 
 const UNSUPPLIED_COLUMNS = {
   Cause: (group) => createBadge(group.cause),
   Explanation: (group) => createElement("p", {}, group.message),
-  Loads: (group) => createLongList(group.loads, COLLAPSED_ITEM_COUNT),
+  Loads: (group) => createLongList(createLoadLinks(group.loads), COLLAPSED_ITEM_COUNT),
 };
 
 function createTable(title, columns, rows, actions) {

@@ -25,8 +25,9 @@ function showSecret(title, secret, instruction) {
   const content = [
     createElement("p", {}, `It is shown only now. ${instruction}`),
     createElement("code", { class: "secret" }, secret.text),
+    { name: "isCopied", label: "I have copied it", type: "checkbox", required: true },
   ];
-  openDialog(title, content, "Done", () => {});
+  openDialog(title, content, "Done", () => {}, { isCancellable: false });
 }
 
 function showShare(ordinal, userName, secret) {
@@ -47,12 +48,13 @@ export async function proposeToken(userName) {
   );
 }
 
-export async function approveToken(change, subject) {
+/** Returns the function that approves the token proposal `change` with the second share. */
+export async function prepareTokenApproval(change) {
   const secret = await generateSecret();
-  openDialog(`Approve: ${subject}`, [], "Approve", async () => {
+  return async () => {
     await submitRequest("POST", encodePath`/v1/changes/${change.id}/approve`, { tokenShareHash: secret.hash });
     showShare("Second", change.action.user, secret);
-  });
+  };
 }
 
 async function createOwnToken() {
