@@ -2,8 +2,8 @@
 
 import { encodePath, getResource, getUser, submitRequest } from "./api.js";
 import { createActions, findStationObstacle } from "./authority.js";
-import { createConfirmedButton, JUSTIFICATION_FIELD } from "./dialog.js";
-import { createBadge, createElement, createStationLink, updateChildren } from "./dom.js";
+import { JUSTIFICATION_FIELD, openDialog } from "./dialog.js";
+import { createBadge, createButton, createElement, createLongList, createStationLink, updateChildren } from "./dom.js";
 import { createPoller } from "./live-data.js";
 import { createLiveTable } from "./live-table.js";
 import {
@@ -12,6 +12,7 @@ import {
   createNote,
   createPageLink,
   createProgress,
+  createSignatures,
   matchesText,
   sumField,
 } from "./page-parts.js";
@@ -76,13 +77,29 @@ function createGridView(parameters) {
 
 function createStationView(parameters, onVerification) {
   const station = parameters.get("station");
-  const createVerifyAction = (label, subject, path, obstacle) =>
+
+  /** `point` is null for the whole station. */
+  async function confirmVerification(label, point, path) {
+    const { records } = await getResource(
+      encodePath`/v1/journal?kinds=ADMINISTRATION&event=ATTESTED&station=${station}`,
+    );
+    const signatures = records
+      .filter(({ devices }) => !point || devices.every((device) => device === point))
+      .map(({ user, text }) => ({ user, justification: text }));
+    const fields = [
+      createElement("p", {}, "You attest that the addresses belong to this equipment. Two operators must sign."),
+      createLongList(createSignatures(signatures)),
+      JUSTIFICATION_FIELD,
+    ];
+    openDialog(`${label}: ${point ?? `all listed points of ${getStationName(station)}`}`, fields, label, (values) =>
+      submitRequest("POST", path, values).then(onVerification),
+    );
+  }
+
+  const createVerifyAction = (label, point, path, obstacle) =>
     createActions(
       findStationObstacle(station) ?? obstacle,
-      createConfirmedButton(label, subject, (values) => submitRequest("POST", path, values).then(onVerification), [
-        createElement("p", {}, "You attest that the addresses belong to this equipment. Two operators must sign."),
-        JUSTIFICATION_FIELD,
-      ]),
+      createButton(`${label}…`, () => confirmVerification(label, point, path)),
     );
 
   function createSummary(progress) {
@@ -95,7 +112,7 @@ function createStationView(parameters, onVerification) {
         createElement("small", {}, describeMode(progress)),
         createVerifyAction(
           "Verify station",
-          `all listed points of ${getStationName(station)}`,
+          null,
           encodePath`/v1/stations/${station}/verify`,
           isSignable ? null : "No point awaits your signature.",
         ),

@@ -2,11 +2,14 @@
 
 import { createSvgElement } from "./dom.js";
 import { getElementType, isPoint, listTagsOn } from "./equipment.js";
+import { createMinimap } from "./minimap.js";
 import { findPathWires } from "./path-wires.js";
 import { createSymbol } from "./symbols.js";
 import { attachViewport } from "./viewport.js";
 
-const MIN_READABLE_SCALE = 0.65;
+/** The smallest labels then have 11 px. */
+const MIN_INITIAL_SCALE = 1;
+const REVEAL_MARGIN = 120;
 
 function createWire(wire, className) {
   const { x1, y1, x2, y2 } = wire;
@@ -55,6 +58,9 @@ export function createDiagram(geometry, onSelect) {
     item.element.addEventListener("click", () => onSelect(item.equipment));
     item.element.addEventListener("keydown", (event) => event.key === "Enter" && onSelect(item.equipment));
   }
+  for (const { element: symbol, x, y } of symbolItems) {
+    symbol.addEventListener("keyup", (event) => event.key === "Tab" && viewport.revealPoint(x, y));
+  }
   const liveLayer = createSvgElement(
     "g",
     {},
@@ -67,7 +73,14 @@ export function createDiagram(geometry, onSelect) {
     liveLayer,
     geometry.labels.map(({ text, x, y, style }) => createSvgElement("text", { x, y, "data-style": style }, text)),
   );
-  const viewport = attachViewport(element, geometry);
+  const minimap = createMinimap(geometry, ({ x, y }) => viewport.centerOn(x, y));
+  const viewport = attachViewport(element, geometry, MIN_INITIAL_SCALE, minimap.showView);
+  let hasRevealedItem = false;
+
+  function revealItem(item) {
+    hasRevealedItem = true;
+    viewport.revealPoint(item.x ?? item.x1, item.y ?? item.y1, REVEAL_MARGIN);
+  }
 
   function showState(state) {
     for (const part of liveLayer.querySelectorAll("[data-section]")) {
@@ -88,6 +101,7 @@ export function createDiagram(geometry, onSelect) {
         part.classList.toggle("out-of-service", state.sensorsOutOfService.includes(equipment.id));
       }
     }
+    minimap.showMarks(symbolItems.filter((item) => item.element.matches(".tripped, .tagged")));
   }
 
   /** A preview is a halo behind the wires, so that the wires themselves always have their current color. */
@@ -102,6 +116,10 @@ export function createDiagram(geometry, onSelect) {
       item.element.classList.toggle("on-path", isOnPath(item));
       item.element.classList.toggle("unknown-cause", isPoint(item.equipment) && unknownIds.includes(item.equipment.id));
     }
+    const firstOnPath = !hasRevealedItem && selected?.station !== geometry.station && symbolItems.find(isOnPath);
+    if (firstOnPath && element.isConnected) {
+      revealItem(firstOnPath);
+    }
     const pathWires = findPathWires(
       geometry.wires,
       symbolItems.filter((item) => isOnPath(item) || isSelected(item)),
@@ -113,7 +131,7 @@ export function createDiagram(geometry, onSelect) {
     }
   }
 
-  /** Zooms to the equipment with `id` and returns it. Among equal ids, that of the element `type` comes first, then a point. */
+  /** Pans to the equipment with `id` and returns it. Among equal ids, that of the element `type` comes first, then a point. */
   function revealEquipment(id, type) {
     const matches = items.filter(({ equipment }) => equipment.id === id);
     const item =
@@ -122,14 +140,9 @@ export function createDiagram(geometry, onSelect) {
     if (!item) {
       return null;
     }
-    const switchyard = geometry.switchyards.findLast(
-      ({ x, y }) => x <= (item.x ?? item.x1) && y <= (item.y ?? item.y1),
-    );
-    if (switchyard && element.getScreenCTM().a < MIN_READABLE_SCALE) {
-      viewport.fitArea(switchyard);
-    }
+    revealItem(item);
     return item.equipment;
   }
 
-  return { element, showState, showSelection, revealEquipment, ...viewport };
+  return { element, minimap: minimap.element, showState, showSelection, revealEquipment, ...viewport };
 }

@@ -7,6 +7,7 @@ import { createCommandView } from "./command-view.js";
 import { createButton, createElement, createStationLink, setChildren, updateChildren } from "./dom.js";
 import { getElementType, isLoadBreaking, isSwitch } from "./equipment.js";
 import { createHeading, createLiveState, createTools } from "./equipment-details.js";
+import { createRefusal } from "./reasons.js";
 import { getStationName } from "./station-names.js";
 import { createTripList, createUnknownReadings, SHADOW_MODE_TEXT } from "./station-status.js";
 import { createSwitchHistory, loadSwitchHistory } from "./switch-history.js";

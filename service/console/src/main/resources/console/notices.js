@@ -43,7 +43,7 @@ function describeResource(resource, user) {
       isReviewed && ["Your override to ", createLink(), " ", describeOverrideState(resource)]
     );
   }
-  if (type === "change") {
+  if (type === "adminChange") {
     const { proposedBy, decidedBy, action } = resource;
     return (
       proposedBy === user.name &&

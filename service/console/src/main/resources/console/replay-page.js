@@ -180,7 +180,7 @@ export function createReplayPage({ parameters }) {
     if (key !== diagramKey) {
       diagramKey = key;
       selection = null;
-      setChildren(canvas, diagram.element);
+      setChildren(canvas, diagram.element, diagram.minimap);
     }
     if (!select || !state.station) {
       selection = null;
@@ -207,7 +207,7 @@ export function createReplayPage({ parameters }) {
   function renderSelection(preview) {
     updateChildren(panel, createReplayPanel(state, records, selection && { ...selection, preview }, selectOperation));
     diagram.showSelection?.({
-      equipment: selection?.equipment,
+      equipment: selection && { ...selection.equipment, station: state.station.station },
       reasons: preview?.reasons ?? [],
       colorChanges: preview?.colorChanges ?? [],
     });

@@ -139,7 +139,7 @@ export function createStationPage({ parameters }) {
     }
     diagram.showState(state);
     if (!diagram.element.isConnected) {
-      setChildren(canvas, diagram.element);
+      setChildren(canvas, diagram.element, diagram.minimap);
     }
     updateChildren(
       title,

@@ -8,6 +8,7 @@ import io.interlock.client.ApiCall.RetryPolicy;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.ChangePage;
+import io.interlock.core.api.ChangeReview;
 import io.interlock.core.api.GridSettings;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.SensorOutage;
@@ -47,6 +48,10 @@ public final class Administration {
 
     public CompletableFuture<ModelDefinition> getProposedModel(String changeId) {
         return caller.getLargeResource("/v1/changes/" + encodeSegment(changeId) + "/model", ModelDefinition.class);
+    }
+
+    public CompletableFuture<ChangeReview> reviewChange(String changeId) {
+        return caller.getLargeResource("/v1/changes/" + encodeSegment(changeId) + "/review", ChangeReview.class);
     }
 
     /** {@code tokenShareHash} is required to approve an {@link AdminAction.IssueToken}, and ignored otherwise. */

@@ -8,6 +8,7 @@ import io.interlock.client.ApiCall.RetryPolicy;
 import io.interlock.core.api.Acknowledgement;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.DecisionPage;
+import io.interlock.core.api.InboxItem;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
@@ -230,6 +231,10 @@ public final class Session {
 
     public CompletableFuture<Remedy> findRemedy(RemedyRequest request) {
         return caller.sendJson(HttpMethod.POST, "/v1/remedies", request, RetryPolicy.AFTER_FAILURE, Remedy.class);
+    }
+
+    public CompletableFuture<List<InboxItem>> listInboxItems() {
+        return caller.getList("/v1/inbox", InboxItem[].class);
     }
 
     public CompletableFuture<User> getUser() {

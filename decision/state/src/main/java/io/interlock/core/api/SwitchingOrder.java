@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param steps empty in lists, and in the events of an active order after its first
  * @param stopReason why an order in progress accepts no step, or why it was cancelled
  * @param reverses the id of the approved order that this one undoes
+ * @param handedOverBy the user who passed it to its present operator
  */
 @SinceLevel(2)
 public record SwitchingOrder(
@@ -33,7 +34,8 @@ public record SwitchingOrder(
         int completedStepCount,
         List<OrderStep> steps,
         @SinceLevel(value = 3, omittable = true) @Nullable String stopReason,
-        @SinceLevel(value = 3, omittable = true) @Nullable String reverses)
+        @SinceLevel(value = 3, omittable = true) @Nullable String reverses,
+        @SinceLevel(value = 3, omittable = true) @Nullable String handedOverBy)
         implements Resource {
     public static final int MAX_STEP_COUNT = 2_000;
 
@@ -62,6 +64,13 @@ public record SwitchingOrder(
             copy.state = State.IN_PROGRESS;
             copy.operator = user;
             copy.startVersion = newStartVersion;
+        });
+    }
+
+    public SwitchingOrder markHandedOver(String user, String newOperator) {
+        return createCopy(copy -> {
+            copy.operator = newOperator;
+            copy.handedOverBy = user;
         });
     }
 
@@ -113,7 +122,8 @@ public record SwitchingOrder(
                 fields.completedStepCount,
                 fields.steps,
                 fields.stopReason,
-                reverses);
+                reverses,
+                fields.handedOverBy);
     }
 
     private static final class VariableFields {
@@ -126,6 +136,7 @@ public record SwitchingOrder(
         private int completedStepCount;
         private List<OrderStep> steps;
         private @Nullable String stopReason;
+        private @Nullable String handedOverBy;
 
         VariableFields(SwitchingOrder order) {
             state = order.state;
@@ -137,6 +148,7 @@ public record SwitchingOrder(
             completedStepCount = order.completedStepCount;
             steps = order.steps;
             stopReason = order.stopReason;
+            handedOverBy = order.handedOverBy;
         }
     }
 }

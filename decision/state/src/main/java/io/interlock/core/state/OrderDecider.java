@@ -163,7 +163,8 @@ public final class OrderDecider {
                 0,
                 List.copyOf(steps),
                 null,
-                reversedId);
+                reversedId,
+                null);
         OrderUsage usage = OrderUsage.measureOrder(order);
         orders.getUsage(user.name()).requireCapacity(usage, OrderUsage.USER_LIMIT, "user '" + user.name() + "'");
         orders.getTotalUsage().requireCapacity(usage, OrderUsage.TOTAL_LIMIT, "all users");
@@ -172,17 +173,12 @@ public final class OrderDecider {
 
     private SwitchingOrder approveOrder(OrderRequest.ApproveOrder request) {
         SwitchingOrder order = requireActiveOrder(request.orderId());
-        if (!awaitsApproval(order)) {
+        if (!OrderRules.awaitsApproval(context.state(), order)) {
             throw RejectedException.createConflict(
                     "Order %s is %s; expected %s".formatted(order.id(), order.state(), State.AWAITING_APPROVAL));
         }
         requireApprover(order);
         return order.withApprover(user.name());
-    }
-
-    private boolean awaitsApproval(SwitchingOrder order) {
-        return order.state() == State.AWAITING_APPROVAL
-                || OrderRules.findApprovalDefect(context.state(), order) != null;
     }
 
     private void requireApprover(SwitchingOrder order) {
@@ -218,7 +214,7 @@ public final class OrderDecider {
         if (request.reason() != null) {
             DecisionContext.validateText("reason", request.reason(), MAX_NOTE_LENGTH);
         }
-        if (request.reason() != null && awaitsApproval(order) && !hasControl(order)) {
+        if (request.reason() != null && OrderRules.awaitsApproval(context.state(), order) && !hasControl(order)) {
             requireApprover(order);
         } else {
             requireControl(order);
@@ -250,7 +246,7 @@ public final class OrderDecider {
             throw RejectedException.createNotFound("user", request.operator());
         }
         requireAuthority(operator, order, request.partialAuthority());
-        return order.withOperator(operator.name(), order.startVersion());
+        return order.markHandedOver(user.name(), operator.name());
     }
 
     private void requireAuthority(User operator, SwitchingOrder order, boolean acceptsPartialAuthority) {

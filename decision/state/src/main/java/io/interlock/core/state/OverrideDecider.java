@@ -7,6 +7,8 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.User;
 import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.rules.Reason;
 import io.interlock.core.state.table.Quota;
 import java.util.List;
@@ -39,6 +41,7 @@ final class OverrideDecider {
                         + (reason.mode() == RuleMode.OVERRIDABLE ? " depends on an unknown reading" : " is locked"));
             }
         }
+        requireUnlockedRules(subject, decision.device(), decision.reasons());
         context.state().overrides.requireCapacity(user.name());
         return new RuleOverride(
                 context.createId(IdType.OVERRIDE),
@@ -89,6 +92,20 @@ final class OverrideDecider {
             throw RejectedException.createConflict(
                     "Override " + override.id() + " is already approved by '" + override.approvedBy() + "'");
         }
+        requireUnlockedRules(
+                "Override " + override.id() + " cannot be approved: ", override.device(), override.reasons());
         return override.markApproved(user.name());
+    }
+
+    private void requireUnlockedRules(String subject, String deviceId, List<Reason> reasons) {
+        GridModel model = context.state().getModel();
+        int device = model.getPoints().findIndex(deviceId);
+        for (Reason reason : reasons) {
+            if (device != IdIndex.ABSENT
+                    && reason.code().isRule()
+                    && context.state().getRuleModes().getMode(reason.code(), model, device) == RuleMode.LOCKED) {
+                throw RejectedException.createConflict(subject + reason.code() + " is now locked");
+            }
+        }
     }
 }

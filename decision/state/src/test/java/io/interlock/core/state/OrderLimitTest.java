@@ -100,7 +100,22 @@ class OrderLimitTest extends AbstractOrderTest {
     private String logUncheckedOrder(String id, OrderStep step, List<String> waitsFor, State state) {
         String operator = state == State.READY ? null : "alice";
         SwitchingOrder order = new SwitchingOrder(
-                id, "test", state, "alice", null, operator, null, 0, waitsFor, 0, 1, 0, List.of(step), null, null);
+                id,
+                "test",
+                state,
+                "alice",
+                null,
+                operator,
+                null,
+                0,
+                waitsFor,
+                0,
+                1,
+                0,
+                List.of(step),
+                null,
+                null,
+                null);
         Submission submission = new Submission("alice", new Request.NoOperation(null));
         interlock.getDecider().decideReport(new EntryContent.Answer(new Receipt(submission, order), null));
         return id;

@@ -50,6 +50,17 @@ class OverrideTest {
     }
 
     @Test
+    void rejectsAnOverrideOfARuleThatIsNowLocked() {
+        Decision refusal = openFeeder(null);
+        String overrideId = requestOverride(refusal);
+
+        interlock.applyChange(new AdminAction.SetRuleMode(ReasonCode.LOAD_INTERRUPTION, RuleMode.LOCKED, null, null));
+
+        assertRejected(CONFLICT, "is now locked", () -> requestOverride(refusal));
+        assertRejected(CONFLICT, "is now locked", () -> approveOverride("bob", overrideId));
+    }
+
+    @Test
     void appliesTheOverrideAgainAtDispatch() {
         assertAccepted(interlock.dispatchPermit(openFeeder(createApprovedOverride())));
     }

@@ -13,12 +13,17 @@ import io.interlock.core.schedule.SupplyPlan;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a switching schedule from JSON, or from CSV with the columns device, action, and optionally synchronize and note. */
 public final class ScheduleFiles {
     public static final int MAX_BYTES = 1 << 20;
     private static final Pattern JSON_START = Pattern.compile("[\\uFEFF\\s]*(\\{|\\[\\s*[{\\]]|//|/\\*)");
+
+    private static final List<String> NOTE_COLUMNS =
+            List.of("note", "notes", "comment", "comments", "remark", "remarks", "description");
+    private static final List<String> SYNCHRONIZE_COLUMNS = List.of("synchronize", "synchronise", "sync");
 
     private ScheduleFiles() {}
 
@@ -81,8 +86,12 @@ public final class ScheduleFiles {
             case "close" -> Action.CLOSE;
             default -> throw row.createError("action is \"" + row.get("action") + "\", expected OPEN or CLOSE");
         };
-        boolean synchronize = row.getBoolean("synchronize") || row.getBoolean("synchronise");
-        String note = CsvRows.unescapeCell(row.get("note"));
+        boolean synchronize = SYNCHRONIZE_COLUMNS.stream().anyMatch(row::getBoolean);
+        String note = NOTE_COLUMNS.stream()
+                .map(row::get)
+                .filter(cell -> !cell.isEmpty())
+                .map(CsvRows::unescapeCell)
+                .collect(Collectors.joining("; "));
         return new ScheduleStep(
                 CsvRows.unescapeCell(row.getRequired("device")), action, synchronize, note.isEmpty() ? null : note);
     }

@@ -3,7 +3,15 @@ package io.interlock.systemtests.controlroom;
 import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.client.Session;
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Request;
+import io.interlock.core.model.Action;
 import io.interlock.systemtests.harness.TestCluster;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -50,6 +58,29 @@ abstract class AbstractConsoleCases {
         browser.clickButton("Run all steps…");
         browser.clickButton("Run all steps");
         browser.waitForText("aside", "All steps are completed.");
+    }
+
+    AdminChange proposeChange(AdminAction action) {
+        return cluster.openSession("admin1")
+                .getAdministration()
+                .proposeChange(action, MARKUP)
+                .join();
+    }
+
+    void applyChange(AdminAction action) {
+        cluster.openSession("admin2")
+                .getAdministration()
+                .approveChange(proposeChange(action).id(), null)
+                .join();
+    }
+
+    /** Returns the id of the completed permit. */
+    static String moveDevice(Session session, String device, Action action) {
+        Decision decision = session.submitCommand(
+                        new Request.Command(UUID.randomUUID().toString(), device, action, false, null, true))
+                .join();
+        assertThat(session.awaitFieldResult(decision.permitId()).join().state()).isEqualTo(PermitState.COMPLETED);
+        return decision.permitId();
     }
 
     void switchUser(String user) {

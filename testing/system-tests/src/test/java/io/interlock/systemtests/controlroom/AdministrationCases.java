@@ -2,7 +2,15 @@ package io.interlock.systemtests.controlroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.client.Session;
+import io.interlock.core.api.AdminAction;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Role;
+import io.interlock.core.api.Tag;
+import io.interlock.core.api.TagKind;
 import io.interlock.core.api.Tokens;
+import io.interlock.core.api.User;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -66,6 +74,33 @@ abstract class AdministrationCases extends AbstractConsoleCases {
     }
 
     @Test
+    void showsAProposalWithItsEffectsToTheSecondAdministrator() {
+        Session crew = cluster.openSession("operator8");
+        Tag tag = crew.addTag(
+                        new Request.AddTag(null, TagKind.DO_NOT_OPERATE, "S13.33.F2.Q0", null, null, "Crew on site"))
+                .join();
+        switchUser("admin2");
+        proposeChange(new AdminAction.UpdateUser(
+                new User("operator8", List.of(Role.OPERATOR), false, List.of("S13"), false)));
+        browser.clickElement(".notices [data-value=CHANGE_APPROVAL] + a");
+        browser.clickButton("Approve…");
+        browser.waitForText("dialog tbody", "areaall stationsS13");
+        browser.waitForText("dialog .signature", "admin1: " + MARKUP);
+        browser.waitForText("dialog .note", "tags: 1");
+        browser.saveScreenshot("change-approval");
+        browser.clickButton("Approve");
+        browser.waitForText("main h2", "none");
+
+        proposeChange(new AdminAction.RemoveTagOwner(tag.id(), "operator8"));
+        browser.clickButton("Approve…");
+        browser.waitForText("dialog tbody", "(Crew on site)operator8none");
+        browser.waitForText("dialog .note", "no longer protects S13.33.F2.Q0");
+        browser.clickButton("Approve");
+        browser.waitForText("main h2", "none");
+        browser.waitForElement(".notices:not(:has(.note))");
+    }
+
+    @Test
     void rejectsAnAreaWhileAllStationsIsTicked() {
         switchUser("admin1");
         browser.openPage("administration?tab=Users");
@@ -126,6 +161,7 @@ abstract class AdministrationCases extends AbstractConsoleCases {
     private String readSecret() {
         browser.waitForElement(".secret");
         String secret = (String) browser.executeScript("return document.querySelector('.secret').textContent");
+        browser.clickElement("[name=isCopied]");
         browser.clickButton("Done");
         return secret;
     }

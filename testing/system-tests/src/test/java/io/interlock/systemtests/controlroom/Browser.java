@@ -168,7 +168,7 @@ final class Browser implements AutoCloseable {
     }
 
     private static By locateButton(String ancestorPath, String label) {
-        return By.xpath(ancestorPath + "//button[not(@disabled) and .='" + label + "']");
+        return By.xpath(ancestorPath + "//button[not(@disabled or @aria-disabled) and .='" + label + "']");
     }
 
     void clickElement(String selector) {
@@ -177,6 +177,19 @@ final class Browser implements AutoCloseable {
 
     void typeText(String selector, String text) {
         interactWith(By.cssSelector(selector), element -> element.sendKeys(text));
+    }
+
+    /** Sends {@code keys} to whatever has the focus. */
+    void pressKeys(Keys... keys) {
+        new Actions(driver).sendKeys(keys).perform();
+    }
+
+    void replaceText(String selector, String text) {
+        typeText(selector, Keys.chord(Keys.CONTROL, "a") + text + Keys.ENTER);
+    }
+
+    double evaluateNumber(String expression) {
+        return ((Number) executeScript("return " + expression)).doubleValue();
     }
 
     void waitForElement(String selector) {

@@ -91,6 +91,10 @@ class ClientCommandsTest {
         String decision = queryJson(1, "/decisionId", "submit open S1.33.F1.Q0");
         String override = queryJson(0, "/id", "override request " + decision + " --justification agreed");
         runCommand(3, "override approve " + override);
+        assertThat(runCommand(0, "inbox")).doesNotContain(override);
+        assertThat(runCommand(0, "inbox --user admin1")).doesNotContain(override);
+        assertThat(runCommand(0, "inbox --user operator2")).containsPattern(override + " +operator1 .*: agreed");
+        assertThat(runCommand(0, "override show " + override)).contains("agreed", "ENERGIZED -> DEAD", "Loads lost");
         runCommand(0, "override approve " + override + " --user operator2");
         assertThat(runCommand(0, "override")).contains(override, "APPROVED");
         String permit = queryJson(0, "/permitId", "submit open S1.33.F1.Q0 --override " + override);
@@ -204,6 +208,7 @@ class ClientCommandsTest {
         assertThat(runCommand(0, "orders run " + order + " --to-step 2").lines())
                 .hasSize(2);
         runCommand(0, "orders hand-over " + order + " operator3");
+        assertThat(runCommand(0, "inbox --user operator3")).containsPattern("HANDOVER +" + order + " +operator1");
         assertThat(runCommand(3, "orders run " + order)).contains("run by 'operator3'");
         assertThat(runCommand(0, "orders run " + order + " --user operator3")).startsWith("3. ");
         waitUntil(() -> runCommand(0, "orders"), text -> !text.contains(order));
@@ -352,6 +357,8 @@ class ClientCommandsTest {
         String change = queryJson(0, "/id", "rules set earth_spread locked --justification j --user admin1");
         runCommand(3, "changes approve " + change + " --user admin1");
         assertThat(runCommand(0, "changes")).contains(change, "set EARTH_SPREAD to LOCKED for the grid");
+        assertThat(runCommand(0, "changes show " + change + " --user admin2"))
+                .containsPattern("EARTH_SPREAD for \\d+ switches: \\w+ -> LOCKED");
         runCommand(0, "changes reject " + change + " --user admin2");
         assertThat(runCommand(0, "changes history")).containsPattern(change + ".* REJECTED +admin1 +admin2");
         applyChange("rules set earth_spread locked --station S9");
@@ -365,6 +372,8 @@ class ClientCommandsTest {
                 directory.resolve("new.json"),
                 Json.format(MODEL).replace(MODEL.stations().getLast().name(), "Renamed"));
         change = queryJson(0, "/id", "model propose @new.json --justification j --user admin1");
+        assertThat(runCommand(0, "changes show " + change + " --user admin2"))
+                .contains(MODEL.stations().getLast().name() + " -> Renamed");
         runCommand(0, "model download --output @proposed.json --user admin2 --change " + change);
         runCommand(0, "changes approve " + change + " --user admin2");
         runCommand(0, "model download --output @active.json");

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.contentOf;
 import io.interlock.client.Session;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
-import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
@@ -20,7 +19,6 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
@@ -100,7 +98,10 @@ abstract class CommandCases extends AbstractConsoleCases {
         browser.searchElement("S5.400.L5.Q8");
         browser.clickButton("Request permit");
         browser.waitForText(".remedy", "OPEN S5.400.L5.Q9");
+        browser.waitForText(".remedy a[href*='select=S5.400.L5.Q9']", "S5.400.L5.Q9 at ");
         browser.saveScreenshot("console");
+        browser.clickElement("aside > .reason .lead a[href*='select=']");
+        browser.waitForElement(".selected:not([data-id='S5.400.L5.Q8'])");
     }
 
     @Test
@@ -185,6 +186,8 @@ abstract class CommandCases extends AbstractConsoleCases {
         browser.waitForElement(".permit [data-value=IN_DOUBT]");
         browser.openPage("permits");
         browser.waitForText("tr:has([data-value=IN_DOUBT])", "Open again…");
+        browser.reloadPage();
+        browser.waitForElement(".notices [data-value=IN_DOUBT]");
 
         browser.searchElement(breaker);
         browser.clickButton("Open again");
@@ -200,14 +203,8 @@ abstract class CommandCases extends AbstractConsoleCases {
         waitUntil(
                 () -> session.listOutstandingPermits().join(),
                 permits -> permits.stream().noneMatch(permit -> permit.device().equals(breaker)));
+        browser.waitForElement(".notices:not(:has([data-value=IN_DOUBT]))");
         moveDevice(session, breaker, Action.CLOSE);
-    }
-
-    private static void moveDevice(Session session, String device, Action action) {
-        Decision decision = session.submitCommand(
-                        new Request.Command(UUID.randomUUID().toString(), device, action, false, null, true))
-                .join();
-        assertThat(session.awaitFieldResult(decision.permitId()).join().state()).isEqualTo(PermitState.COMPLETED);
     }
 
     @Test
@@ -276,7 +273,10 @@ abstract class CommandCases extends AbstractConsoleCases {
             browser.waitForText("tbody", "operator1 for scada");
             browser.saveScreenshot("overrides");
             browser.clickButton("Approve…");
-            browser.waitForText("dialog .long-list", PROXIED_STATION + ".F1");
+            browser.waitForElement("dialog .effects a[href*='select=" + PROXIED_STATION + ".F1']");
+            browser.waitForText("dialog .effects", "from energized to dead");
+            browser.waitForText("dialog .signature", "operator1: Customer agreed");
+            browser.saveScreenshot("override-approval");
             browser.clickButton("Approve");
             browser.waitForElement("tbody [data-value=APPROVED]");
             assertThat(selectOpening(scada, breaker)).isEqualTo("POSITIVE");

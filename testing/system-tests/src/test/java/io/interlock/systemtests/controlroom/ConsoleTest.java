@@ -68,6 +68,12 @@ class ConsoleTest {
     class Orders extends OrderCases {}
 
     @Nested
+    class StalePanels extends StalePanelCases {}
+
+    @Nested
+    class InputAndLayout extends InputAndLayoutCases {}
+
+    @Nested
     class Replay extends ReplayCases {}
 
     @Nested

@@ -131,8 +131,12 @@ abstract class OrderCases extends AbstractConsoleCases {
             browser.clickButton("Hand over");
             browser.waitForText("aside", "operator2 runs this order.");
             browser.waitForText(".toolbar", "Only operator2 or a supervisor");
+            browser.openPage("tags");
             switchUser("operator2");
+            browser.waitForText(".notices", "operator1 handed you the order '" + MARKUP);
+            browser.clickElement(".notices [data-value=HANDOVER] + a");
             runRemainingSteps();
+            browser.waitForElement(".notices:not(:has([data-value=HANDOVER]))");
         } finally {
             cluster.getProcess("r1").restart();
         }
@@ -159,13 +163,25 @@ abstract class OrderCases extends AbstractConsoleCases {
                 .createOrder(MARKUP, List.of(createStep("S13.33.F1.Q0", Action.OPEN)), true, List.of())
                 .join()
                 .id();
-        browser.openPage("orders?id=" + id);
+        browser.clickElement(".notices [data-value=ORDER_APPROVAL] + a[href$='" + id + "']");
         browser.waitForText("main section", "Loads that lose supply");
         browser.saveScreenshot("order-approval");
         browser.clickButton("Reject…");
         browser.typeText("[name=reason]", MARKUP + Keys.ENTER);
         browser.waitForText(".stop-reason", MARKUP);
         browser.waitForText("tbody", "S13.33.F1.Q0");
+        browser.waitForElement(".notices:not(:has([data-value=ORDER_APPROVAL]))");
+
+        String ownId = cluster.openSession("operator1")
+                .getOrders()
+                .createOrder(MARKUP, List.of(createStep(BREAKER, Action.OPEN)), true, List.of())
+                .join()
+                .id();
+        cluster.openSession("operator2")
+                .getOrders()
+                .cancelOrder(ownId, "wrong bay")
+                .join();
+        browser.waitForText(".notices", "cancelled by operator2: wrong bay");
     }
 
     @Test
@@ -193,6 +209,10 @@ abstract class OrderCases extends AbstractConsoleCases {
         browser.waitForElement(".notices [data-value=CANCELLED]");
         browser.saveScreenshot("order-stopped");
         assertThat(browser.isPrinted(".notices")).isFalse();
+        assertThat(
+                        browser.evaluateNumber(
+                                "document.querySelector('.notices').getBoundingClientRect().top - document.querySelector('main').getBoundingClientRect().bottom"))
+                .isNotNegative();
         browser.clickButton("Resume…");
         browser.typeText("[name=justification]", "closed for a test" + Keys.ENTER);
         browser.waitForText("tbody .interruption", "Resolved by operator1");
@@ -212,17 +232,8 @@ abstract class OrderCases extends AbstractConsoleCases {
 
     @Test
     void warnsOfMissingAuthorityBeforeTheFirstStep() {
-        var change =
-                new AdminAction.UpdateUser(new User("operator9", List.of(Role.OPERATOR), false, List.of("S12"), false));
-        String changeId = cluster.openSession("admin1")
-                .getAdministration()
-                .proposeChange(change, "Area")
-                .join()
-                .id();
-        cluster.openSession("admin2")
-                .getAdministration()
-                .approveChange(changeId, null)
-                .join();
+        applyChange(new AdminAction.UpdateUser(
+                new User("operator9", List.of(Role.OPERATOR), false, List.of("S12"), false)));
         switchUser("operator9");
         openOrder(createStep(BREAKER, Action.OPEN), createStep("S13.33.F1.Q0", Action.OPEN));
         browser.clickButton("Start…");

@@ -61,6 +61,7 @@ class PilotConsoleTest {
 
     private static void verifyStation(Browser browser) {
         browser.clickButton("Verify station…");
+        browser.waitForText("dialog .signature", "Signed by operator1");
         browser.typeText("[name=justification]", "Site test" + Keys.ENTER);
         browser.waitForText(".heading .obstacle", "No point awaits your signature.");
     }

@@ -67,6 +67,10 @@ abstract class RestorationCases extends AbstractConsoleCases {
             browser.waitForText("tbody .obstacle", "A second operator must sign.");
             browser.saveScreenshot("alarms");
             switchUser("operator2");
+            browser.waitForElement(".notices [data-value=ALARM_SIGNATURE]");
+            browser.clickButton("Clear…");
+            browser.waitForText("dialog .signature", "operator1: Fuse failed");
+            browser.clickButton("Back");
             signClearing();
             browser.waitForText("main h2", "none");
         } finally {

@@ -35,11 +35,13 @@ abstract class SwitchingCases extends AbstractConsoleCases {
         browser.waitForElement(".unknown-cause.on-path[data-id='S2.132.L1.Q9']");
         browser.waitForElement(".halo.on-path");
         browser.waitForText(".remote-selection", MARKUP);
+        assertThat(browser.countElements("aside button")).isZero();
+        browser.saveScreenshot("remote-selection");
 
         cluster.updateField("/stations/S2", "{'silent': false}");
         browser.waitForElement(".title [data-value=FRESH]");
-        browser.clickElement("aside a[href$='id=S1']");
-        browser.clickElement(".symbol[data-id='" + EARTHING_SWITCH + "']");
+        browser.waitForElement("aside:not(:has(.reason))");
+        browser.clickElement(".remote-selection a");
         browser.waitForElement(".halo[data-color=EARTHED]");
         browser.clickButton("Request permit");
         browser.waitForText(".permit .countdown", " s");

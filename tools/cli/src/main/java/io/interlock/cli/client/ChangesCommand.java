@@ -6,11 +6,13 @@ import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.ChangePage;
 import io.interlock.core.api.ChangePage.EndedChange;
+import io.interlock.core.api.ChangeReview;
 import io.interlock.core.api.Tokens;
 import io.interlock.protocol.codec.AdminActionTexts;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -53,6 +55,22 @@ public final class ChangesCommand extends ClientCommand {
             } while (cursor != null);
             return printResult(changes, ENDED_CHANGES::formatRows, true);
         });
+    }
+
+    @Command(name = "show", description = "Print a proposal with its side effects, and each value before and after.")
+    int showChange(@Parameters(paramLabel = "CHANGE") String changeId) {
+        return printReply(session -> session.getAdministration().reviewChange(changeId), ChangesCommand::formatReview);
+    }
+
+    private static Stream<String> formatReview(ChangeReview review) {
+        AdminChange change = review.change();
+        List<String> lines = new ArrayList<>(TextFormats.formatChange(change).toList());
+        lines.add("Justification of %s: %s".formatted(change.proposedBy(), change.justification()));
+        review.differences()
+                .forEach(difference -> lines.add(
+                        "  %s: %s -> %s".formatted(difference.subject(), difference.before(), difference.after())));
+        review.sideEffects().forEach(effect -> lines.add("  Side effect: " + effect));
+        return lines.stream();
     }
 
     @Command(name = "approve", description = "Approve and apply another administrator's proposal.")

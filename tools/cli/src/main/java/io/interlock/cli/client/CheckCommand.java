@@ -41,6 +41,10 @@ public final class CheckCommand extends ClientCommand {
     static Stream<String> formatResult(String prefix, DeviceAction command, WhatIfResult result) {
         String headline = "%s %s: %s %s (version %d)"
                 .formatted(prefix, result.outcome(), command.action, command.device, result.networkVersion());
+        return formatPreview(headline, result);
+    }
+
+    static Stream<String> formatPreview(String headline, WhatIfResult result) {
         List<String> effects = new ArrayList<>();
         result.colorChanges().stream()
                 .limit(MAX_PRINTED_CHANGES)

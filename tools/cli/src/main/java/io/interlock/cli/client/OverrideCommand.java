@@ -3,8 +3,13 @@ package io.interlock.cli.client;
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.client.Session;
+import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.WhatIfRequest;
+import io.interlock.core.api.WhatIfResult;
 import io.interlock.core.rules.Reason;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,9 +32,34 @@ public final class OverrideCommand extends ClientCommand {
             .addColumn("APPROVED BY", RuleOverride::approvedBy)
             .addColumn("JUSTIFICATION", RuleOverride::justification);
 
+    private record Review(RuleOverride override, WhatIfResult preview) {}
+
     @Override
     public Integer call() {
         return printTable(Session::listOverrides, OVERRIDES);
+    }
+
+    @Command(name = "show", description = "Print an open override, and what its command would do now.")
+    int showOverride(@Parameters(paramLabel = "OVERRIDE") String overrideId) {
+        return runWithSession(session -> {
+            RuleOverride override = session.listOverrides().join().stream()
+                    .filter(other -> other.id().equals(overrideId))
+                    .findFirst()
+                    .orElseThrow(() -> new InvalidInputException("there is no open override '" + overrideId + "'"));
+            WhatIfResult preview = session.previewCommand(new WhatIfRequest(
+                            override.device(), override.action(), override.synchronize(), null, false))
+                    .join();
+            return printResult(new Review(override, preview), OverrideCommand::formatReview, true);
+        });
+    }
+
+    private static Stream<String> formatReview(Review review) {
+        return Stream.concat(
+                OVERRIDES.formatRows(List.of(review.override())),
+                CheckCommand.formatPreview(
+                        "Without it, the command would now be "
+                                + review.preview().outcome(),
+                        review.preview()));
     }
 
     @Command(name = "request", description = "Request an override of a refused decision.")

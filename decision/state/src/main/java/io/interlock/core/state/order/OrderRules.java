@@ -99,6 +99,10 @@ public final class OrderRules {
                 .formatted(deviceName, withdrawal.user(), withdrawal.justification());
     }
 
+    public static boolean awaitsApproval(InterlockState state, SwitchingOrder order) {
+        return order.state() == SwitchingOrder.State.AWAITING_APPROVAL || findApprovalDefect(state, order) != null;
+    }
+
     /**
      * Returns a sentence on why the approval of the active {@code order} no longer counts, or null. The approver needs
      * authority for all steps before the start, and then for the next one.

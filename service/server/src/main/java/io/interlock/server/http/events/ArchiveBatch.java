@@ -5,6 +5,7 @@ import io.interlock.archive.ArchiveEntry;
 import io.interlock.archive.StoredEntry;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Resource;
+import io.interlock.core.api.SwitchingOrder;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,10 @@ record ArchiveBatch(List<EncodedEvent> events, long lastVersion) {
                     addEvent(type, entry, resource);
                 }
                 if (EventType.isNotice(entry, resource)) {
-                    addEvent(EventType.NOTICE, entry, resource);
+                    addEvent(
+                            EventType.NOTICE,
+                            entry,
+                            resource instanceof SwitchingOrder order ? order.withoutSteps() : resource);
                 }
             }
             lastVersion = stored.networkVersion();

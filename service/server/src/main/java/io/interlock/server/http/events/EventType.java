@@ -74,14 +74,23 @@ enum EventType {
 
     /** Returns whether {@code resource}, which {@code entry} changed, is also published as a {@link #NOTICE}. */
     static boolean isNotice(ArchiveEntry entry, Resource resource) {
+        Request request =
+                entry.receipt() == null ? null : entry.receipt().submission().request();
         return switch (resource) {
-            case Decision decision ->
-                decision.outcome() == Outcome.REFUSED
-                        && entry.receipt() != null
-                        && entry.receipt().submission().request() instanceof Request.ProxyCommand;
+            case Decision decision -> decision.outcome() == Outcome.REFUSED && request instanceof Request.ProxyCommand;
             case Permit permit ->
                 !EnumSet.of(PermitState.ISSUED, PermitState.DISPATCHED, PermitState.COMPLETED)
                         .contains(permit.state());
+            case SwitchingOrder order ->
+                order.state() == SwitchingOrder.State.AWAITING_APPROVAL
+                        || request instanceof Request.OrderRequest.ApproveOrder
+                        || request instanceof Request.OrderRequest.HandOverOrder
+                        || (request instanceof Request.OrderRequest.CancelOrder cancellation
+                                && cancellation.orderId().equals(order.id()));
+            case Alarm alarm ->
+                request != null
+                        && !alarm.attestations().isEmpty()
+                        && !alarm.code().isSystem();
             default -> resource instanceof RuleOverride || resource instanceof AdminChange;
         };
     }

@@ -5,9 +5,12 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.interlock.console.view.Inbox;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.ChangePage;
+import io.interlock.core.api.ChangeReview;
 import io.interlock.core.api.GridSettings;
+import io.interlock.core.api.InboxItem;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Role;
@@ -17,6 +20,8 @@ import io.interlock.core.api.User;
 import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.ProposalReviewer;
+import io.interlock.replica.QueryClass;
 import io.interlock.server.http.routing.Route;
 import io.interlock.server.http.routing.Route.Access;
 import java.util.List;
@@ -54,6 +59,15 @@ final class AdministrationRoutes {
                         .replyWithList(
                                 AdminChange.class,
                                 exchange -> context.readState(exchange, InterlockState::getProposedChanges)),
+                Route.define(GET, "/v1/changes/{changeId}/review", "Compare a proposal with the present state")
+                        .setAccess(Access.ADMINISTRATOR)
+                        .replyWith(
+                                ChangeReview.class,
+                                exchange -> context.readState(
+                                        exchange,
+                                        QueryClass.STUDY,
+                                        state -> ProposalReviewer.reviewProposal(
+                                                state, exchange.getParameter("changeId")))),
                 Route.define(GET, "/v1/change-history", "List the ended changes, with who proposed and decided each")
                         .addQueryParameter("cursor", "The nextCursor of the previous page.")
                         .replyWith(
@@ -88,6 +102,14 @@ final class AdministrationRoutes {
         return List.of(
                 Route.define(GET, "/v1/me", "Get the authenticated user")
                         .replyWith(User.class, exchange -> completedFuture(exchange.getUser())),
+                Route.define(
+                                GET,
+                                "/v1/inbox",
+                                "List the approvals, signatures, handovers and commands in doubt that await you")
+                        .replyWithList(
+                                InboxItem.class,
+                                exchange -> context.readState(
+                                        exchange, state -> Inbox.listItems(state, exchange.getUser()))),
                 Route.define(GET, "/v1/users", "List the users with their roles and stations")
                         .replyWithList(User.class, exchange -> context.readState(exchange, InterlockState::getUsers)),
                 context.defineLoggedRequest(
