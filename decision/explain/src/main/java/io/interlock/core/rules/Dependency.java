@@ -29,6 +29,15 @@ record Dependency(
             return new Dependency(Certainty.POSSIBLE, !holdsForAllUnknowns, IntList.of(), IntList.of(), true);
         }
         IntList activePoints = witness.activePoints();
+        // Most violations that need an unknown point to be active end without those points, which takes no search to
+        // see.
+        IntList permitted = new IntArrayList(activePoints);
+        permitted.removeIf(point -> (facts.getStatus(point) & Status.UNKNOWN) != 0);
+        if (!holdsForAllUnknowns
+                && permitted.size() < activePoints.size()
+                && search.isFalseInWorld(violation, facts, permitted)) {
+            return new Dependency(Certainty.POSSIBLE, true, activePoints, activePoints, false);
+        }
         Solution safeWorld = search.solveBriefly(not(violation), facts);
         if (safeWorld instanceof Solution.Proof) {
             return new Dependency(Certainty.CERTAIN, false, IntList.of(), IntList.of(), false);

@@ -3,7 +3,9 @@ package io.interlock.core.model;
 import io.interlock.core.model.ModelDefinition.Branch;
 import io.interlock.core.model.ModelDefinition.Source;
 import io.interlock.core.model.ModelDefinition.Switch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,9 @@ public final class Adjacency {
     private final int[] offsets;
     /** Two words for each directed edge, on one cache line: the target node, then the element index and kind. */
     private final int[] edgeWords;
+
+    /** The number of edges from each node to a source, with all switches in their normal positions. It only orders searches. */
+    private final int[] sourceDistances;
 
     private record Edge(int from, int to, EdgeKind kind, int element) {}
 
@@ -35,6 +40,27 @@ public final class Adjacency {
             edgeWords[2 * slot] = edge.to();
             edgeWords[2 * slot + 1] =
                     (edge.element() << KIND_BITS) | edge.kind().ordinal();
+        }
+        sourceDistances = new int[nodes.size()];
+        computeSourceDistances(definition, nodes);
+    }
+
+    private void computeSourceDistances(ModelDefinition definition, IdIndex nodes) {
+        Arrays.fill(sourceDistances, Integer.MAX_VALUE);
+        IntArrayList queue =
+                IntArrayList.toList(definition.sources().stream().mapToInt(source -> nodes.findIndex(source.node())));
+        queue.forEach(node -> sourceDistances[node] = 0);
+        for (int head = 0; head < queue.size(); head++) {
+            int node = queue.getInt(head);
+            for (int edge = getFirstEdge(node); edge < getFirstEdge(node + 1); edge++) {
+                int target = getTarget(edge);
+                if (sourceDistances[target] == Integer.MAX_VALUE
+                        && (!getKind(edge).isSwitch()
+                                || definition.switches().get(getElement(edge)).normalPosition() == Position.CLOSED)) {
+                    sourceDistances[target] = sourceDistances[node] + 1;
+                    queue.add(target);
+                }
+            }
         }
     }
 
@@ -79,6 +105,20 @@ public final class Adjacency {
     /** Returns the first edge of {@code node}. Its edges end before {@code getFirstEdge(node + 1)}. */
     public int getFirstEdge(int node) {
         return offsets[node];
+    }
+
+    public boolean isCloserToSource(int node, int otherNode) {
+        return sourceDistances[node] < sourceDistances[otherNode];
+    }
+
+    /** Swaps a node of {@code queue}, from {@code firstCandidateIndex} on, that is closer to a source than that at {@code index} to {@code index + 1}. */
+    public void preferSourceward(IntArrayList queue, int index, int firstCandidateIndex) {
+        for (int candidate = firstCandidateIndex; candidate < queue.size(); candidate++) {
+            if (isCloserToSource(queue.getInt(candidate), queue.getInt(index))) {
+                queue.set(index + 1, queue.set(candidate, queue.getInt(index + 1)));
+                return;
+            }
+        }
     }
 
     public int getTarget(int edge) {

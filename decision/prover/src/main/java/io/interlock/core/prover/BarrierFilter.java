@@ -9,6 +9,7 @@ import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -19,6 +20,7 @@ final class BarrierFilter implements IntPredicate {
     private final SearchGraph graph;
     private final Adjacency adjacency;
     private final Atom barrierAtom;
+    private final List<Atom> partialAtoms;
     private final int maxComponentSize;
     private final NodeSet examinedNodes = new NodeSet();
     private final NodeSet blockedNodes = new NodeSet();
@@ -31,6 +33,7 @@ final class BarrierFilter implements IntPredicate {
         graph = new SearchGraph(workspace, worlds, frame, Truth.TRUE);
         adjacency = worlds.getFacts().getModel().getAdjacency();
         barrierAtom = new Atom(frame, IdIndex.ABSENT, barrier.features(), IdIndex.ABSENT, null);
+        partialAtoms = barrier.partialAtoms();
         barrier.nodes().forEach(node -> {
             if (examinedNodes.addNode(node)) {
                 examineComponent(node);
@@ -61,7 +64,7 @@ final class BarrierFilter implements IntPredicate {
         for (int head = 0; head < Math.min(component.size(), maxComponentSize); ) {
             graph.workspace.addVisits(1);
             int node = component.getInt(preferredIndices.isEmpty() ? head++ : preferredIndices.popInt());
-            if (graph.isTarget(barrierAtom, node)) {
+            if (graph.isTarget(barrierAtom, node) || graph.worlds.isAnyTarget(graph.frame, node, partialAtoms)) {
                 return true;
             }
             for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
@@ -70,7 +73,7 @@ final class BarrierFilter implements IntPredicate {
                     continue;
                 }
                 if (examinedNodes.addNode(neighbor)) {
-                    if (isGuided && graph.workspace.guide().isCloserToSource(neighbor, node)) {
+                    if (isGuided && adjacency.isCloserToSource(neighbor, node)) {
                         preferredIndices.add(component.size());
                     }
                     component.add(neighbor);

@@ -1,12 +1,8 @@
 package io.interlock.core.prover;
 
 import io.interlock.core.kernel.logic.Atom;
-import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.ProofChecker;
-import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.Truth;
-import io.interlock.core.kernel.logic.WorldSet;
-import java.util.List;
 
 /** The work limit of one search. It counts steps, not time, so that a search is reproducible. */
 final class Budget {
@@ -66,21 +62,19 @@ final class Budget {
         return Workspace.VISITS_PER_STEP * (Math.min(requireSteps(), Integer.MAX_VALUE) + 4L);
     }
 
-    /** The outcome is LIMIT_REACHED only if the search needs more than {@code maxSteps}. */
-    PathFinder.Result findPath(WorldSet worlds, Atom atom, Truth bound, long maxSteps) {
-        PathFinder.Result result =
-                workspace.pathFinder().findPath(worlds, atom, bound, Math.min(maxSteps, requireVisits()));
-        requireSteps();
-        return result;
+    /** Continues {@code search}. The outcome is LIMIT_REACHED only if it needs more than {@code visitLimit}. */
+    PathFinder.Outcome advanceSearch(PathSearch search, long visitLimit) {
+        PathFinder.Outcome outcome = search.advanceTo(Math.min(visitLimit, search.getVisitCount() + requireVisits()));
+        if (outcome == PathFinder.Outcome.LIMIT_REACHED) {
+            requireSteps();
+        }
+        return outcome;
     }
 
-    /** Returns whether the kernel accepts {@code cut}, or UNCERTAIN if that takes more than {@code maxSteps}. */
-    Truth checkCut(WorldSet worlds, List<Formula.Literal> assumptions, Step.Cut cut, long maxSteps) {
-        long startCount = workspace.getStepCount();
-        boolean isValid = ProofChecker.checkCut(
-                worlds, assumptions, cut, workspace.traversal(), Math.min(maxSteps, requireSteps()));
-        requireSteps();
-        return workspace.getStepCount() - startCount > maxSteps ? Truth.UNCERTAIN : Truth.of(isValid);
+    PathFinder.Result findPath(SearchCache cache, Atom atom, Truth bound, long visitLimit) {
+        PathSearch search = cache.startSearch(atom, bound);
+        advanceSearch(search, visitLimit);
+        return search.getResult();
     }
 
     Workspace getWorkspace() {

@@ -32,9 +32,6 @@ final class CaseSearch {
     private final Budget budget;
     private final FormulaTree tree;
 
-    /** The steps that hold in all cases. They come first, so the kernel checks each once. */
-    private final Set<Step> commonSteps = new LinkedHashSet<>();
-
     /** The sets of literals that are known to contradict each other. */
     private final List<ConjunctionSolver.Refuted> lemmas = new ArrayList<>();
 
@@ -43,8 +40,12 @@ final class CaseSearch {
     /** The step count at which the current search for a local proof ends. */
     private long localProofEndStep;
 
-    /** {@code steps} end a case, provided that it has the current operands of {@code splits}. */
-    private record Refutation(List<Step> steps, Set<Node> splits) {}
+    /** {@code steps} end a case, provided that it has the current operands of {@code splits}. The {@code commonSteps} hold in all cases and come first, so the kernel checks each once. */
+    private record Refutation(List<Step> steps, Set<Step> commonSteps, Set<Node> splits) {
+        Refutation(List<Step> steps) {
+            this(steps, new LinkedHashSet<>(), new HashSet<>());
+        }
+    }
 
     CaseSearch(Formula formula, Bounds bounds, Budget budget) {
 
@@ -58,7 +59,7 @@ final class CaseSearch {
         if (refutation == null) {
             return requireNonNull(witness);
         }
-        List<Step> steps = new ArrayList<>(commonSteps);
+        List<Step> steps = new ArrayList<>(refutation.commonSteps());
         steps.addAll(refutation.steps());
         return new Solution.Proof(steps);
     }
@@ -82,6 +83,10 @@ final class CaseSearch {
                 }
                 tree.enterCase();
             }
+        }
+        Node unit = tree.findUnitDisjunction();
+        if (unit != null) {
+            return splitDisjunction(unit, depth, this::refuteCase);
         }
         switch (solveLiterals(tree.listRequiredLiterals(), depth)) {
             case ConjunctionSolver.Satisfied(IntList activePoints) -> {
@@ -111,11 +116,11 @@ final class CaseSearch {
         if (value != Truth.UNCERTAIN || budget.getUsedSteps() > localProofEndStep) {
             return value == Truth.FALSE ? endCase() : null;
         }
-        List<Literal> paths = tree.listUndecidedPaths();
+        List<Literal> paths = tree.listRequiredPaths();
         ConjunctionSolver.Refuted refuted = paths.isEmpty()
                 ? null
                 : new ConjunctionSolver(tree.listRequiredLiterals(), budget)
-                        .findBlockedPath(bounds.getWorlds(), paths, visitLimit);
+                        .findBlockedPath(bounds.getCache(), paths, visitLimit);
         if (refuted != null) {
             return endCase(refuted);
         }
@@ -129,15 +134,15 @@ final class CaseSearch {
     }
 
     private Refutation endCase() {
-        Set<Node> splits = new HashSet<>();
-        tree.collectRefutation(commonSteps, splits);
-        return new Refutation(List.of(new Step.Contradiction()), splits);
+        Refutation refutation = new Refutation(List.of(new Step.Contradiction()));
+        tree.collectRefutation(refutation.commonSteps(), refutation.splits());
+        return refutation;
     }
 
     private Refutation endCase(ConjunctionSolver.Refuted refuted) {
-        Set<Node> splits = new HashSet<>();
-        tree.collectPremises(refuted.core(), commonSteps, splits);
-        return new Refutation(refuted.steps(), splits);
+        Refutation refutation = new Refutation(refuted.steps());
+        tree.collectPremises(refuted.core(), refutation.commonSteps(), refutation.splits());
+        return refutation;
     }
 
     private ConjunctionSolver.Result solveLiterals(List<Literal> literals, int depth) {
@@ -148,7 +153,7 @@ final class CaseSearch {
                 return lemma;
             }
         }
-        ConjunctionSolver.Result result = new ConjunctionSolver(literals, budget).solveIn(bounds.getWorlds(), depth);
+        ConjunctionSolver.Result result = new ConjunctionSolver(literals, budget).solveIn(bounds.getCache(), depth);
         if (result instanceof ConjunctionSolver.Refuted refuted) {
             lemmas.add(refuted);
         }
@@ -159,9 +164,15 @@ final class CaseSearch {
     private @Nullable Refutation splitDisjunction(
             Node disjunction, int depth, IntFunction<@Nullable Refutation> refuteOperand) {
         Budget.requireDepth(depth);
-        Refutation combined = new Refutation(
-                new ArrayList<>(List.of(new Step.DisjunctionSplit(disjunction.listOperandIndices()))), new HashSet<>());
+        Refutation combined =
+                new Refutation(new ArrayList<>(List.of(new Step.DisjunctionSplit(disjunction.listOperandIndices()))));
         for (Node operand : disjunction.getOperands()) {
+            if (operand.isRefuted()) {
+                operand.collectRefutation(combined.commonSteps(), combined.splits());
+                operand.collectPremises(combined.commonSteps(), combined.splits());
+                combined.steps().add(new Step.Contradiction());
+                continue;
+            }
             disjunction.selectOperand(operand);
             Refutation refutation = refuteOperand.apply(depth + 1);
             disjunction.selectOperand(null);
@@ -169,6 +180,7 @@ final class CaseSearch {
                 return refutation;
             }
             combined.steps().addAll(refutation.steps());
+            combined.commonSteps().addAll(refutation.commonSteps());
             combined.splits().addAll(refutation.splits());
         }
         combined.splits().remove(disjunction);

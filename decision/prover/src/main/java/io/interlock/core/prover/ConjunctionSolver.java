@@ -15,10 +15,11 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +32,8 @@ import org.jspecify.annotations.Nullable;
  * disjoint cases, which a proof needs.
  */
 final class ConjunctionSolver {
-    static final int SHORT_SEARCH_STEPS = 48;
-
-    private static final int STEP_LIMIT_FACTOR = 8;
-    private static final int LOCAL_SEARCH_STEPS = SHORT_SEARCH_STEPS * STEP_LIMIT_FACTOR;
+    private static final int SHORT_SEARCH_VISITS = 32;
+    private static final int LOCAL_SEARCH_VISITS = 512;
     /** Of a longer list of collisions, only this many at each end are tested for being unavoidable. */
     private static final int MAX_TESTED_COLLISIONS = 4;
     /** Every split on an atom adds a literal, whose cost grows with their square. */
@@ -63,62 +62,51 @@ final class ConjunctionSolver {
         negatives.forEach(literal -> negativeFrames.add(literal.atom().frame()));
     }
 
-    /** A wrongly closed point can cost an exponential search, so the number of closed points grows in rounds. */
-    Result solveIn(WorldSet worlds, int depth) {
-        for (int closeLimit = 1; ; closeLimit *= 3) {
-            Result result = solveWithin(worlds, depth, closeLimit);
-            if (result != null) {
-                return result;
-            }
-        }
-    }
-
-    /** Returns null if the result needs a case with more than {@code closeLimit} further closed points. */
-    private @Nullable Result solveWithin(WorldSet worlds, int depth, int closeLimit) {
+    Result solveIn(SearchCache cache, int depth) {
         Budget.requireDepth(depth);
-        budget.addSteps((long) literals.size() * literals.size());
-        Refuted refuted = worlds.listAssignedPoints().isEmpty() ? null : findForbiddenPath(worlds);
+        WorldSet worlds = cache.worlds;
+        budget.addSteps(Budget.STEPS_PER_FORMULA * literals.size());
+        Refuted refuted = worlds.listAssignedPoints().isEmpty() ? null : findForbiddenPath(cache);
         if (refuted != null) {
             return refuted;
         }
         List<Literal> uncertain = new ArrayList<>(positives);
         uncertain.removeIf(literal -> isImplied(literal.atom(), worlds)
-                || budget.findPath(worlds, literal.atom(), Truth.TRUE, PathRouter.CERTAIN_PATH_VISITS)
+                || budget.findPath(cache, literal.atom(), Truth.TRUE, PathRouter.CERTAIN_PATH_VISITS)
                         .isFound());
-        refuted = findBlockedPath(worlds, uncertain, SHORT_SEARCH_STEPS);
+        refuted = findBlockedPath(cache, uncertain, SHORT_SEARCH_VISITS);
         if (refuted != null) {
             return refuted;
         }
         IntList points = new IntArrayList();
-        Literal blocked = router.closePaths(worlds, uncertain, points);
+        Literal blocked = router.closePaths(cache, uncertain, points);
         if (blocked != null && !points.isEmpty()) {
             uncertain.remove(blocked);
             uncertain.addFirst(blocked);
             points.clear();
-            blocked = router.closePaths(worlds, uncertain, points);
+            blocked = router.closePaths(cache, uncertain, points);
         }
         Refuted violation =
-                blocked != null || points.isEmpty() ? null : findForbiddenPath(worlds.withValues(points, true));
+                blocked != null || points.isEmpty() ? null : findForbiddenPath(cache.withValues(points, true));
         if (blocked == null && violation == null) {
             return new Satisfied(points);
         }
         refuted = blocked != null && points.isEmpty()
-                ? findBlockedPath(worlds, List.of(blocked), Long.MAX_VALUE)
-                : findBlockedPath(worlds, positives, LOCAL_SEARCH_STEPS);
+                ? findBlockedPath(cache, List.of(blocked), Long.MAX_VALUE)
+                : findBlockedPath(cache, positives, LOCAL_SEARCH_VISITS);
         if (refuted != null) {
             return refuted;
         }
         int framePoint = findFramePoint(worlds);
         if (framePoint != IdIndex.ABSENT) {
-            return splitAt(worlds, framePoint, depth, closeLimit + 1);
+            return splitOnPoint(cache, framePoint, depth);
         }
         Atom collision = blocked == null || literals.size() >= MAX_LITERAL_COUNT
                 ? null
-                : selectCollision(worlds, blocked.atom(), points);
-        if (collision != null) {
-            return splitOn(worlds, collision, depth, closeLimit);
-        }
-        return closeLimit == 0 ? null : splitAt(worlds, selectPoint(worlds, points, violation), depth, closeLimit);
+                : selectCollision(cache, blocked.atom(), points);
+        return collision == null
+                ? splitOnPoint(cache, selectPoint(worlds, points, violation), depth)
+                : splitOnAtom(cache, collision, depth);
     }
 
     /** Returns the first of {@code points} that the forbidden path of {@code violation}, if any, uses. */
@@ -138,9 +126,9 @@ final class ConjunctionSolver {
     }
 
     /** Returns the connection of the start of {@code blocked} to a collision with {@code points}, if one is undecided. */
-    private @Nullable Atom selectCollision(WorldSet worlds, Atom blocked, IntList points) {
+    private @Nullable Atom selectCollision(SearchCache cache, Atom blocked, IntList points) {
         List<Atom> candidates = new ArrayList<>();
-        router.listCollisions(worlds, blocked, points).forEach(node -> {
+        router.listCollisions(cache, blocked, points).forEach(node -> {
             Atom atom = new Atom(blocked.frame(), node, Feature.NONE, blocked.start(), null)
                     .withStart(blocked.frame(), node);
             if (!literals.contains(new Literal(atom, true)) && !literals.contains(new Literal(atom, false))) {
@@ -150,7 +138,7 @@ final class ConjunctionSolver {
         for (int index = 0; index < candidates.size(); index++) {
             if ((index < MAX_TESTED_COLLISIONS || index >= candidates.size() - MAX_TESTED_COLLISIONS)
                     && addLiteral(candidates.get(index), false)
-                                    .findBlockedPath(worlds, List.of(new Literal(blocked, true)), LOCAL_SEARCH_STEPS)
+                                    .findBlockedPath(cache, List.of(new Literal(blocked, true)), LOCAL_SEARCH_VISITS)
                             != null) {
                 return candidates.get(index);
             }
@@ -165,42 +153,41 @@ final class ConjunctionSolver {
     }
 
     /** A refutation of one case that does not rely on its literal replaces the split. */
-    private @Nullable Result splitOn(WorldSet worlds, Atom atom, int depth, int closeLimit) {
+    private Result splitOnAtom(SearchCache cache, Atom atom, int depth) {
         Set<Literal> core = new HashSet<>();
         List<Step> steps = new ArrayList<>(List.of(new Step.AtomSplit(atom)));
-        boolean isRefuted = true;
         for (boolean isPositive : new boolean[] {false, true}) {
-            Result result = addLiteral(atom, isPositive).solveWithin(worlds, depth + 1, closeLimit);
-            if (result instanceof Refuted refuted && refuted.core().contains(new Literal(atom, isPositive))) {
-                core.addAll(refuted.core());
-                steps.addAll(refuted.steps());
-            } else if (result != null) {
+            Result result = addLiteral(atom, isPositive).solveIn(cache, depth + 1);
+            if (!(result instanceof Refuted refuted) || !refuted.core().contains(new Literal(atom, isPositive))) {
                 return result;
-            } else {
-                isRefuted = false;
             }
+            core.addAll(refuted.core());
+            steps.addAll(refuted.steps());
         }
         core.removeIf(literal -> literal.atom().equals(atom));
-        return isRefuted ? new Refuted(core, steps) : null;
+        return new Refuted(core, steps);
     }
 
-    private @Nullable Result splitAt(WorldSet worlds, int point, int depth, int closeLimit) {
-        Result closed = solveWithin(worlds.withValues(IntList.of(point), true), depth + 1, closeLimit - 1);
-        if (closed instanceof Satisfied(IntList activePoints)) {
-            activePoints.add(0, point);
-            return closed;
+    /** A wrongly closed point can cost an exponential search, so the open case comes first. */
+    private Result splitOnPoint(SearchCache cache, int point, int depth) {
+        Result open = solveIn(cache.withValues(IntList.of(point), false), depth + 1);
+        if (!(open instanceof Refuted second)) {
+            return open;
         }
-        Result open = solveWithin(worlds.withValues(IntList.of(point), false), depth + 1, closeLimit);
-        if (closed instanceof Refuted first && open instanceof Refuted second) {
-            Set<Literal> core = new HashSet<>(first.core());
-            core.addAll(second.core());
-            return new Refuted(
-                    core,
-                    Stream.of(List.<Step>of(new Step.PointSplit(point)), first.steps(), second.steps())
-                            .flatMap(List::stream)
-                            .toList());
-        }
-        return open instanceof Satisfied ? open : null;
+        return switch (solveIn(cache.withValues(IntList.of(point), true), depth + 1)) {
+            case Satisfied satisfied -> {
+                satisfied.activePoints().add(0, point);
+                yield satisfied;
+            }
+            case Refuted first -> {
+                Set<Literal> core = new HashSet<>(first.core());
+                core.addAll(second.core());
+                List<Step> steps = new ArrayList<>(List.of(new Step.PointSplit(point)));
+                steps.addAll(first.steps());
+                steps.addAll(second.steps());
+                yield new Refuted(core, steps);
+            }
+        };
     }
 
     /** Returns whether a positive literal is strictly stronger than {@code atom}. */
@@ -232,18 +219,21 @@ final class ConjunctionSolver {
         return IdIndex.ABSENT;
     }
 
-    private @Nullable Refuted findForbiddenPath(WorldSet worlds) {
-        List<Literal> pending = new ArrayList<>(negatives);
-        for (long stepLimit = SHORT_SEARCH_STEPS; !pending.isEmpty(); stepLimit *= STEP_LIMIT_FACTOR) {
-            for (Iterator<Literal> iterator = pending.iterator(); iterator.hasNext(); ) {
-                Literal literal = iterator.next();
-                PathFinder.Result path = budget.findPath(worlds, literal.atom(), Truth.TRUE, stepLimit);
-                if (path.isFound()) {
-                    return new Refuted(
-                            Set.of(literal),
-                            List.of(new Step.Path(literal.atom(), path.edges()), new Step.Contradiction()));
+    private @Nullable Refuted findForbiddenPath(SearchCache cache) {
+        Map<Literal, PathSearch> pending = new LinkedHashMap<>();
+        negatives.forEach(literal -> pending.put(literal, cache.startSearch(literal.atom(), Truth.TRUE)));
+        for (long visitLimit = SHORT_SEARCH_VISITS; !pending.isEmpty(); visitLimit *= Bounds.LIMIT_FACTOR) {
+            for (Iterator<Map.Entry<Literal, PathSearch>> iterator =
+                            pending.entrySet().iterator();
+                    iterator.hasNext(); ) {
+                Map.Entry<Literal, PathSearch> entry = iterator.next();
+                PathFinder.Outcome outcome = budget.advanceSearch(entry.getValue(), visitLimit);
+                if (outcome == PathFinder.Outcome.FOUND) {
+                    Step path = new Step.Path(
+                            entry.getKey().atom(), entry.getValue().getResult().edges());
+                    return new Refuted(Set.of(entry.getKey()), List.of(path, new Step.Contradiction()));
                 }
-                if (path.outcome() != PathFinder.Outcome.LIMIT_REACHED) {
+                if (outcome != PathFinder.Outcome.LIMIT_REACHED) {
                     iterator.remove();
                 }
             }
@@ -251,37 +241,21 @@ final class ConjunctionSolver {
         return null;
     }
 
-    /** Returns a refutation if the other literals block one of {@code required} within {@code maxSteps}, or null. */
+    /** Returns a refutation if the other literals block one of {@code required} within {@code maxVisits}, or null. */
     @Nullable
-    Refuted findBlockedPath(WorldSet worlds, List<Literal> required, long maxSteps) {
-        List<Step.Cut> pending = new ArrayList<>();
-        for (Literal literal : required) {
-            Atom atom = literal.atom();
-            // Without a barrier or an assumption, the bounds have tried these cuts.
-            if (maxSteps == Long.MAX_VALUE
-                    || worlds.hasAssumptions()
-                    || !Barrier.deriveFrom(literals, atom, worlds).equals(Barrier.NONE)) {
-                pending.add(new Step.Cut(atom, false));
-                if (atom.isConnection() || maxSteps == Long.MAX_VALUE) {
-                    pending.add(new Step.Cut(atom, true));
-                }
-            }
-            // The path also exists in the larger frame of a negative literal, where more nodes are certainly connected.
-            for (Frame frame : negativeFrames) {
-                Atom lifted = atom.withStart(frame, atom.start());
-                if (!frame.equals(atom.frame()) && atom.impliesAtom(lifted, worlds)) {
-                    pending.add(new Step.Cut(lifted, false));
-                }
-            }
-        }
-        for (long stepLimit = SHORT_SEARCH_STEPS;
-                !pending.isEmpty() && stepLimit <= maxSteps;
-                stepLimit *= STEP_LIMIT_FACTOR) {
-            for (Iterator<Step.Cut> iterator = pending.iterator(); iterator.hasNext(); ) {
-                Step.Cut cut = iterator.next();
-                Truth validity = budget.checkCut(worlds, literals, cut, stepLimit);
+    Refuted findBlockedPath(SearchCache cache, List<Literal> required, long maxVisits) {
+        List<CutSearch> pending = new ArrayList<>();
+        required.forEach(literal -> addCuts(cache, literal.atom(), maxVisits == Long.MAX_VALUE, pending));
+        for (long visitLimit = SHORT_SEARCH_VISITS;
+                !pending.isEmpty() && visitLimit <= maxVisits;
+                visitLimit *= Bounds.LIMIT_FACTOR) {
+            for (Iterator<CutSearch> iterator = pending.iterator(); iterator.hasNext(); ) {
+                CutSearch search = iterator.next();
+                Truth validity = search.advanceTo(visitLimit, budget);
                 if (validity == Truth.TRUE) {
-                    return new Refuted(findCore(cut.atom(), worlds), List.of(new Step.BlockedPath(cut)));
+                    return new Refuted(
+                            findCore(search.cut.atom(), search.getUsedBarrier(), cache.worlds),
+                            List.of(new Step.BlockedPath(search.cut)));
                 }
                 if (validity == Truth.FALSE) {
                     iterator.remove();
@@ -291,16 +265,37 @@ final class ConjunctionSolver {
         return null;
     }
 
-    /** Returns the literal of {@code atom}, and those that contribute to its barrier. */
-    private Set<Literal> findCore(Atom atom, WorldSet worlds) {
-        Barrier barrier = Barrier.deriveFrom(literals, atom, worlds);
-        boolean blocksStart = barrier.nodes().contains(atom.start());
+    private void addCuts(SearchCache cache, Atom atom, boolean isExhaustive, List<CutSearch> cuts) {
+        budget.addSteps(literals.size());
+        Barrier barrier = Barrier.deriveFrom(literals, atom, cache.worlds);
+        // Without a barrier or an assumption, the bounds have tried these cuts.
+        if (isExhaustive || cache.worlds.hasAssumptions() || !barrier.equals(Barrier.NONE)) {
+            cuts.add(CutSearch.ofStart(cache, atom, barrier));
+            CutSearch fromTargets =
+                    atom.isConnection() || isExhaustive ? CutSearch.ofTargets(cache, atom, barrier) : null;
+            if (fromTargets != null) {
+                cuts.add(fromTargets);
+            }
+        }
+        // The path also exists in the larger frame of a negative literal, where more nodes are certainly connected.
+        for (Frame frame : negativeFrames) {
+            Atom lifted = atom.withStart(frame, atom.start());
+            if (!frame.equals(atom.frame()) && atom.impliesAtom(lifted, cache.worlds)) {
+                cuts.add(CutSearch.ofStart(cache, lifted, Barrier.deriveFrom(literals, lifted, cache.worlds)));
+            }
+        }
+    }
+
+    /** Returns the literal of {@code atom}, and those that {@code barrier} follows from. */
+    private Set<Literal> findCore(Atom atom, Barrier barrier, WorldSet worlds) {
         List<Literal> core = new ArrayList<>(literals);
         for (int index = core.size() - 1; index >= 0; index--) {
             Literal literal = core.remove(index);
             Barrier reduced = Barrier.deriveFrom(core, atom, worlds);
             if ((literal.isPositive() && literal.atom().impliesAtom(atom, worlds))
-                    || !(blocksStart ? reduced.nodes().contains(atom.start()) : reduced.equals(barrier))) {
+                    || (barrier.features() & ~reduced.features()) != 0
+                    || !reduced.nodes().containsAll(barrier.nodes())
+                    || !reduced.partialAtoms().containsAll(barrier.partialAtoms())) {
                 core.add(index, literal);
             }
         }

@@ -34,17 +34,23 @@ final class EarthIndex {
         model = state.getModel();
     }
 
-    /** Returns a superset of the nodes that certainly have an earth in {@code frame}, or null if there are too many. */
-    @Nullable
-    IntList listCandidates(WorldSet worlds, Frame frame, long maxCount) {
-        if (!state.replayChanges(changeCount, this::updateKey)) {
+    /** Returns the number of portable earths, and of the earthing switches that may read CLOSED. */
+    int countClosedEarths() {
+        if (changeCount != state.getChangeCount() && !state.replayChanges(changeCount, this::updateKey)) {
             guide.getEarthingSwitches().forEach(this::updateDevice);
         }
         changeCount = state.getChangeCount();
+        return closedCount + state.getEarthedNodes().size();
+    }
+
+    /** Returns a superset of the nodes that certainly have an earth in {@code frame}, or null if there are too many. */
+    @Nullable
+    IntList listCandidates(WorldSet worlds, Frame frame, long maxCount) {
+        long earthCount = countClosedEarths();
         boolean includesUncertain = (frame.mode() != Mode.WORLD && frame.mode() != Mode.CERTAIN)
                 || worlds.getFacts().substitution() == Facts.Substitution.UNKNOWN_POINTS_ACTIVE;
         if (worlds.getFacts().replacedKey() >= state.getNodeKey(0)
-                || closedCount + state.getEarthedNodes().size() + (includesUncertain ? uncertainCount : 0) > maxCount) {
+                || earthCount + (includesUncertain ? uncertainCount : 0) > maxCount) {
             return null;
         }
         IntList nodes = new IntArrayList(state.getEarthedNodes());

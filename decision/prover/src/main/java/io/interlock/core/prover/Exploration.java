@@ -84,7 +84,7 @@ final class Exploration {
             if (graph.isConducting(edge)
                     && addNode(neighbor, number, edge)
                     && isGuided
-                    && graph.workspace.guide().isCloserToSource(neighbor, node)) {
+                    && adjacency.isCloserToSource(neighbor, node)) {
                 preferredNumbers.add(size - 1);
             }
         }

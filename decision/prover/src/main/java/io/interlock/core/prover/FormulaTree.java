@@ -68,11 +68,11 @@ final class FormulaTree {
         return literals;
     }
 
-    /** Returns the required positive literals for which the bounds have found no path yet. */
-    List<Literal> listUndecidedPaths() {
+    /** Returns the required positive literals. */
+    List<Literal> listRequiredPaths() {
         List<Literal> literals = new ArrayList<>();
         for (Node node : requiredNodes) {
-            if (node.formula instanceof Literal literal && literal.isPositive() && node.value == Truth.UNCERTAIN) {
+            if (node.formula instanceof Literal literal && literal.isPositive()) {
                 literals.add(literal);
             }
         }
@@ -92,6 +92,12 @@ final class FormulaTree {
     @Nullable
     Node findSmallestDisjunction() {
         return root.findSmallestDisjunction();
+    }
+
+    /** Returns a disjunction that the current case requires, and of which only one operand is possible. */
+    @Nullable
+    Node findUnitDisjunction() {
+        return root.findUnitDisjunction();
     }
 
     /** Returns null if the current case is true in {@code world}, and otherwise a part that it requires and that is false. */
@@ -143,6 +149,9 @@ final class FormulaTree {
 
         private int valueNumber;
 
+        /** Whether the bounds alone refute it, so that it is false in every case and world. */
+        private boolean isRefuted;
+
         private Node(Formula formula, @Nullable Node parent) {
             this.formula = formula;
             this.parent = parent;
@@ -154,6 +163,10 @@ final class FormulaTree {
 
         List<Node> getOperands() {
             return operands == null ? List.of() : operands;
+        }
+
+        boolean isRefuted() {
+            return isRefuted;
         }
 
         /** Restricts this disjunction to {@code operand}, or with null ends that restriction. */
@@ -225,6 +238,21 @@ final class FormulaTree {
             return smallest;
         }
 
+        private @Nullable Node findUnitDisjunction() {
+            if (!isExpansionEnabled || isRedundant()) {
+                return null;
+            } else if (!isAll && selectedOperand == null) {
+                return countPossibleOperands() == 1 ? this : null;
+            }
+            for (Node operand : getCaseOperands()) {
+                Node unit = operand.findUnitDisjunction();
+                if (unit != null) {
+                    return unit;
+                }
+            }
+            return null;
+        }
+
         private int countPossibleOperands() {
             int count = 0;
             for (Node operand : getOperands()) {
@@ -233,17 +261,18 @@ final class FormulaTree {
             return count;
         }
 
-        private void collectRefutation(Set<Step> steps, Set<Node> splits) {
+        /** Adds the steps that make this node false, and the splits below it that they rely on. */
+        void collectRefutation(Set<Step> steps, Set<Node> splits) {
             if (attempt != null && attempt.step != null) {
                 steps.add(attempt.step);
             } else if (formula instanceof Literal literal) {
                 requireNonNull(getAttempt(literal).negation.requiringNode).collectPremises(steps, splits);
             }
-            if (selectedOperand != null) {
+            if (selectedOperand != null && !isRefuted) {
                 splits.add(this);
             }
-            for (Node operand : getCaseOperands()) {
-                if (operand.value == Truth.FALSE) {
+            for (Node operand : isRefuted ? getOperands() : getCaseOperands()) {
+                if (isRefuted ? operand.isRefuted : operand.value == Truth.FALSE) {
                     operand.collectRefutation(steps, splits);
                     if (isAll) {
                         return;
@@ -277,19 +306,36 @@ final class FormulaTree {
 
         /** {@code scope} is the bounds of this tree, or those of one world. */
         private Truth evaluateWithin(Bounds scope, long visitLimit) {
-            if (valueNumber == evaluationNumber && value != Truth.UNCERTAIN) {
+            if (isRefuted || (valueNumber == evaluationNumber && value != Truth.UNCERTAIN)) {
                 return value;
             }
             valueNumber = evaluationNumber;
             budget.addSteps(1);
-            if (scope.isExact() && isRedundant()) {
+            if (scope.isExact() && isRedundant() && isRequired()) {
                 value = Truth.TRUE;
             } else if (formula instanceof Literal literal) {
                 value = evaluateLiteral(literal, scope, visitLimit);
             } else {
                 value = isExpansionEnabled || scope.isExact() ? evaluateOperands(scope, visitLimit) : Truth.TRUE;
             }
+            isRefuted = value == Truth.FALSE && !scope.isExact() && isRefutedByBounds();
             return value;
+        }
+
+        private boolean isRequired() {
+            return parent == null || ((parent.isAll || parent.selectedOperand != null) && parent.isRequired());
+        }
+
+        private boolean isRefutedByBounds() {
+            if (formula instanceof Literal literal) {
+                return getAttempt(literal).step != null;
+            }
+            for (Node operand : getOperands()) {
+                if (operand.isRefuted == isAll) {
+                    return isAll;
+                }
+            }
+            return !isAll;
         }
 
         private Truth evaluateLiteral(Literal literal, Bounds scope, long visitLimit) {

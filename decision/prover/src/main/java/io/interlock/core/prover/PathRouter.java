@@ -21,29 +21,30 @@ record PathRouter(List<Literal> literals, Budget budget) {
 
     /** Adds the uncertain points of a path for each of {@code required}. Returns the first that has none, or null. */
     @Nullable
-    Literal closePaths(WorldSet worlds, List<Literal> required, IntList points) {
+    Literal closePaths(SearchCache cache, List<Literal> required, IntList points) {
         for (Literal literal : required) {
-            WorldSet current = points.isEmpty() ? worlds : worlds.withValues(points, true);
+            SearchCache current = cache.withValues(points, true);
             if (!points.isEmpty()
                     && budget.findPath(current, literal.atom(), Truth.TRUE, CERTAIN_PATH_VISITS)
                             .isFound()) {
                 continue;
             }
-            Barrier barrier = Barrier.deriveFrom(literals, literal.atom(), current);
+            Barrier barrier = Barrier.deriveFrom(literals, literal.atom(), current.worlds);
             Atom atom = literal.atom().withoutFeatures(barrier.features());
             PathFinder.Result path = findPathAvoiding(current, atom, barrier);
             if (!path.isFound()) {
                 return literal;
             }
-            addUncertainPoints(current, atom, path, points);
+            addUncertainPoints(current.worlds, atom, path, points);
         }
         return null;
     }
 
-    /** Returns the nodes, from its start, at which a path of {@code atom} in {@code worlds} is blocked by {@code points}. */
-    IntList listCollisions(WorldSet worlds, Atom atom, IntList points) {
+    /** Returns the nodes, from its start, at which a path of {@code atom} is blocked by {@code points}. */
+    IntList listCollisions(SearchCache cache, Atom atom, IntList points) {
+        WorldSet worlds = cache.worlds;
         Barrier barrier = Barrier.deriveFrom(literals, atom, worlds);
-        PathFinder.Result path = findPathAvoiding(worlds, atom.withoutFeatures(barrier.features()), barrier);
+        PathFinder.Result path = findPathAvoiding(cache, atom.withoutFeatures(barrier.features()), barrier);
         WorldSet closed = worlds.withValues(points, true);
         BarrierFilter filter = createFilter(closed, atom, Barrier.deriveFrom(literals, atom, closed));
         Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
@@ -74,9 +75,10 @@ record PathRouter(List<Literal> literals, Budget budget) {
         }
     }
 
-    private PathFinder.Result findPathAvoiding(WorldSet worlds, Atom atom, Barrier barrier) {
+    private PathFinder.Result findPathAvoiding(SearchCache cache, Atom atom, Barrier barrier) {
+        WorldSet worlds = cache.worlds;
         if (barrier.equals(Barrier.NONE)) {
-            return budget.findPath(worlds, atom, Truth.UNCERTAIN, Long.MAX_VALUE);
+            return budget.findPath(cache, atom, Truth.UNCERTAIN, Long.MAX_VALUE);
         }
         if (barrier.nodes().contains(atom.start())) {
             return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);

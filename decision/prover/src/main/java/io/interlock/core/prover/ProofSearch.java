@@ -10,7 +10,6 @@ import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
-import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.ReasonCode;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -18,17 +17,23 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The prover for one check. It keeps the result for each claim, from which a decision is explained and logged. */
 public final class ProofSearch implements Prover {
     /** The steps for a result that cannot change the outcome. See journal/proofs.md. */
     private static final long SHORT_SEARCH_STEPS = 20_000;
+
+    /** The steps for a detail of a refusal that no override can lift. */
+    private static final long DETAIL_SEARCH_STEPS = 10_000;
+
+    /** The number of values of the unknown readings that a proof for an opening tries. */
+    private static final int MAX_SELECTION_COUNT = 4;
 
     /** The steps for a proof that only saves later work. */
     private static final long OPTIONAL_SEARCH_STEPS = 1_500;
@@ -36,17 +41,12 @@ public final class ProofSearch implements Prover {
     private final Workspace workspace;
     private long stepLimit;
     private final Predicate<ReasonCode> isLocked;
-    private final Map<ClaimKey, Solution> solutions = new HashMap<>();
+    private final IdentityHashMap<Claim, Solution> solutions = new IdentityHashMap<>();
+    private final Map<ReasonCode, List<Step>> commandProofs = new EnumMap<>(ReasonCode.class);
     private final Map<Facts, Bounds> boundsByFacts = new HashMap<>();
     private long remainingConflictSteps;
     private boolean provesPermitsInFull;
-
-    private record ClaimKey(
-            Claim.Kind kind, ReasonCode rule, @Nullable OutstandingCommand permit) {
-        ClaimKey(Claim claim) {
-            this(claim.kind(), claim.rule(), claim.permit());
-        }
-    }
+    private boolean isRefused;
 
     /** {@code stepLimit} applies to each rule of the command, and to all conflicts together. */
     public ProofSearch(Workspace workspace, long stepLimit) {
@@ -82,14 +82,19 @@ public final class ProofSearch implements Prover {
         if (claim.kind() == Claim.Kind.COMMAND_PASSES
                 && solution instanceof Solution.Witness
                 && isLocked.test(claim.rule())) {
-            stepLimit = Math.min(stepLimit, SHORT_SEARCH_STEPS);
+            isRefused = true;
+            stepLimit = Math.min(stepLimit, DETAIL_SEARCH_STEPS);
             remainingConflictSteps = stepLimit;
         }
         return solution instanceof Solution.Proof(List<Step> steps) ? steps : List.of();
     }
 
     void putSolution(Claim claim, Solution solution) {
-        solutions.put(new ClaimKey(claim), solution);
+        solutions.put(claim, solution);
+        if (claim.kind() == Claim.Kind.COMMAND_PASSES) {
+            commandProofs.compute(
+                    claim.rule(), (rule, previous) -> solution instanceof Solution.Proof proof ? proof.steps() : null);
+        }
     }
 
     /** After an undecided conflict, the search continues for a certain one. */
@@ -100,7 +105,7 @@ public final class ProofSearch implements Prover {
 
     /** Returns the result for a claim that the kernel has asked about. */
     public Solution getSolution(Claim claim) {
-        return solutions.getOrDefault(new ClaimKey(claim), new Solution.Undecided());
+        return solutions.getOrDefault(claim, new Solution.Undecided());
     }
 
     /** For a claim that the kernel did not accept, returns whether no world is known that contradicts it. */
@@ -110,13 +115,7 @@ public final class ProofSearch implements Prover {
 
     /** Returns the proofs of the command's own rules. */
     public Map<ReasonCode, List<Step>> getCommandProofs() {
-        Map<ReasonCode, List<Step>> proofs = new EnumMap<>(ReasonCode.class);
-        solutions.forEach((key, solution) -> {
-            if (key.kind() == Claim.Kind.COMMAND_PASSES && solution instanceof Solution.Proof(List<Step> steps)) {
-                proofs.put(key.rule(), steps);
-            }
-        });
-        return proofs;
+        return commandProofs;
     }
 
     public Solution solveFormula(Formula formula, Facts facts) {
@@ -125,7 +124,27 @@ public final class ProofSearch implements Prover {
 
     /** As {@link #solveFormula}, with a low limit, for a detail of an explanation. */
     public Solution solveBriefly(Formula formula, Facts facts) {
-        return solveWithin(formula, facts, new Budget(workspace, SHORT_SEARCH_STEPS));
+        return solveWithin(formula, facts, createShortBudget(0));
+    }
+
+    /** Returns true only if {@code formula} is false where, of the uncertain points, just {@code activePoints} are active. */
+    public boolean isFalseInWorld(Formula formula, Facts facts, IntList activePoints) {
+        Bounds bounds = getBounds(facts);
+        try {
+            return new FormulaTree(formula, bounds, createShortBudget(0))
+                            .findViolatedNode(bounds.restrictToWorld(activePoints))
+                    != null;
+        } catch (Budget.ExhaustedException e) {
+            return false;
+        }
+    }
+
+    private Budget createShortBudget(long furtherSteps) {
+        return new Budget(workspace, isRefused ? DETAIL_SEARCH_STEPS : SHORT_SEARCH_STEPS + furtherSteps);
+    }
+
+    private Bounds getBounds(Facts facts) {
+        return boundsByFacts.computeIfAbsent(facts, key -> new Bounds(new WorldSet(key), workspace));
     }
 
     /** Returns true only if, after some of the commands on {@code permittedDevices}, no unknown reading can make {@code formula} false. */
@@ -153,30 +172,31 @@ public final class ProofSearch implements Prover {
         return solveSelection(not(formula), facts, new Step.PermitPositions(new IntOpenHashSet(activePoints)));
     }
 
-    /** Where a witness relies on unknown values that the proof may select, tries values that avoid it. */
+    /**
+     * Where a witness relies on unknown values that the proof may select, tries values that avoid it. They may fail for
+     * other positions of the permitted devices, for which it then tries again.
+     */
     private Solution selectUnknownValues(Claim claim, Solution solution) {
-        if (solution instanceof Solution.Witness witness
-                && witness.literals().stream()
-                        .anyMatch(literal -> literal.atom().frame().mode() == Mode.UNKNOWN_SELECTED)
-                && proveForPositions(claim.formula(), claim.facts(), witness.activePoints())
-                        instanceof Solution.Witness safe
-                && solveSelection(
-                                claim.formula(),
-                                claim.facts(),
-                                new Step.UnknownValues(new IntOpenHashSet(safe.activePoints())))
-                        instanceof Solution.Proof proof) {
-            return proof;
+        Solution result = solution;
+        for (int count = 0; count < MAX_SELECTION_COUNT; count++) {
+            if (!(result instanceof Solution.Witness witness)
+                    || witness.literals().stream()
+                            .noneMatch(literal -> literal.atom().frame().mode() == Mode.UNKNOWN_SELECTED)
+                    || !(proveForPositions(claim.formula(), claim.facts(), witness.activePoints())
+                            instanceof Solution.Witness safe)) {
+                return result;
+            }
+            result = solveSelection(
+                    claim.formula(), claim.facts(), new Step.UnknownValues(new IntOpenHashSet(safe.activePoints())));
         }
-        return solution;
+        return result instanceof Solution.Proof ? result : new Solution.Undecided();
     }
 
     private Solution solveSelection(Formula formula, Facts facts, Step.Selection selection) {
         Solution solution = solveWithin(
                 formula,
                 new Bounds(WorldSet.ofSelection(facts, selection), workspace),
-                new Budget(
-                        workspace,
-                        SHORT_SEARCH_STEPS + facts.getModel().getNodes().size()));
+                createShortBudget(facts.getModel().getNodes().size()));
         return solution instanceof Solution.Proof(List<Step> steps)
                 ? new Solution.Proof(
                         Stream.concat(Stream.of(selection), steps.stream()).toList())
@@ -210,8 +230,7 @@ public final class ProofSearch implements Prover {
     }
 
     private Solution solveWithin(Formula formula, Facts facts, Budget budget) {
-        Bounds bounds = boundsByFacts.computeIfAbsent(facts, key -> new Bounds(new WorldSet(key), workspace));
-        return solveWithin(formula, bounds, budget);
+        return solveWithin(formula, getBounds(facts), budget);
     }
 
     private Solution solveWithin(Formula formula, Bounds bounds, Budget budget) {

@@ -31,11 +31,7 @@ public final class SearchAttempt {
         try {
             return hints == null
                     ? state.getWorkMeter().runWithin(STEP_LIMIT, check)
-                    : state.getWorkspace()
-                            .runWith(
-                                    new HintedSolver(hints, STEP_LIMIT, isLast),
-                                    Long.MAX_VALUE,
-                                    check);
+                    : state.getWorkspace().runWith(new HintedSolver(hints, STEP_LIMIT, isLast), Long.MAX_VALUE, check);
         } catch (WorkMeter.LimitExceededException | HintedSolver.MissingHintException e) {
             return null;
         }

@@ -5,6 +5,7 @@ import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
@@ -101,10 +102,21 @@ public final class SearchGraph {
         if (exploration != null) {
             return exploration;
         }
-        IntList candidates = worlds.getFacts().listCarrierNodes(atom.features());
-        if (candidates == null && bound == Truth.TRUE && (atom.features() & ~(EARTH | REPORTED_EARTH)) == 0) {
-            candidates = workspace.earthIndex().listCandidates(worlds, frame, maxCount);
+        // No sensor is certainly live if live sensors are taken as unknown, and a search for one would flood the grid.
+        if (atom.features() == Feature.LIVE_SENSOR
+                && bound == Truth.TRUE
+                && frame.mode() == Mode.WORLD
+                && !worlds.hasAssumptions()
+                && worlds.getFacts().substitution() == Facts.Substitution.LIVE_SENSORS_UNKNOWN) {
+            return addExploration(key, IntList.of());
         }
+        boolean isEarth = (atom.features() & ~(EARTH | REPORTED_EARTH)) == 0;
+        if (isEarth && workspace.earthIndex().countClosedEarths() > maxCount) {
+            return null;
+        }
+        IntList candidates = isEarth && bound == Truth.TRUE
+                ? workspace.earthIndex().listCandidates(worlds, frame, maxCount)
+                : worlds.getFacts().listCarrierNodes(atom.features());
         if (candidates == null || candidates.size() > maxCount) {
             return null;
         }
@@ -115,7 +127,8 @@ public final class SearchGraph {
                 targets.add(candidates.getInt(index));
             }
         }
-        return addExploration(key, targets);
+        // The kernel starts a cut from all candidates.
+        return bound != Truth.TRUE && targets.size() < candidates.size() ? null : addExploration(key, targets);
     }
 
     boolean isConducting(int edge) {

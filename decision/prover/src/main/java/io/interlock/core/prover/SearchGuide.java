@@ -3,14 +3,10 @@ package io.interlock.core.prover;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.FeatureIndex;
 import io.interlock.core.kernel.network.NetworkState;
-import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.model.Position;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -18,9 +14,6 @@ import java.util.stream.IntStream;
 public final class SearchGuide {
     private static final int EARTHS = Feature.addSpecialCases(Feature.EARTH);
     private static final int SENSORS = Feature.addSpecialCases(Feature.LIVE_SENSOR);
-
-    /** The number of edges from each node to a source, with all switches in their normal positions. */
-    private final int[] distances;
 
     /** For each node: the features that it can have without a tag, its only earthing switch, and its only sensor. */
     private final int[] featureWords;
@@ -37,12 +30,6 @@ public final class SearchGuide {
             featureWords[3 * node + 1] = findOnlyPoint(model.getShuntPoints(node), model::isSwitch);
             featureWords[3 * node + 2] = findOnlyPoint(model.getShuntPoints(node), point -> !model.isSwitch(point));
         }
-        distances = new int[model.getNodes().size()];
-        computeDistances(model);
-    }
-
-    public boolean isCloserToSource(int node, int otherNode) {
-        return distances[node] < distances[otherNode];
     }
 
     IntList getEarthingSwitches() {
@@ -78,25 +65,5 @@ public final class SearchGuide {
             }
         }
         return result;
-    }
-
-    private void computeDistances(GridModel model) {
-        Arrays.fill(distances, Integer.MAX_VALUE);
-        IntArrayList queue = IntArrayList.toList(model.getDefinition().sources().stream()
-                .mapToInt(source -> model.getNodes().findIndex(source.node())));
-        queue.forEach(node -> distances[node] = 0);
-        Adjacency adjacency = model.getAdjacency();
-        for (int head = 0; head < queue.size(); head++) {
-            int node = queue.getInt(head);
-            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
-                int target = adjacency.getTarget(edge);
-                if (distances[target] == Integer.MAX_VALUE
-                        && (!adjacency.getKind(edge).isSwitch()
-                                || model.getSwitch(adjacency.getElement(edge)).normalPosition() == Position.CLOSED)) {
-                    distances[target] = distances[node] + 1;
-                    queue.add(target);
-                }
-            }
-        }
     }
 }

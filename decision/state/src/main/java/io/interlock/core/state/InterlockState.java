@@ -30,7 +30,6 @@ import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.prover.ProofSearch;
 import io.interlock.core.prover.SearchHints;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;

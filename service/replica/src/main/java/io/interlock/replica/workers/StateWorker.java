@@ -73,7 +73,7 @@ final class StateWorker {
         pendingTaskCount.incrementAndGet();
         enqueueWork(() -> {
             pendingTaskCount.decrementAndGet();
- task.accept(Objects.requireNonNull(state));
+            task.accept(Objects.requireNonNull(state));
         });
     }
 

@@ -11,9 +11,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
-/** What a node does not reach: any of {@code features} or {@code nodes}. So it reaches no node that certainly does. */
-public record Barrier(int features, IntSet nodes) {
+/**
+ * What a node does not reach: any of {@code features} or {@code nodes}, or a target of {@code partialAtoms}, which ignore
+ * some nodes. So it reaches no node that certainly does.
+ */
+public record Barrier(int features, IntSet nodes, List<Atom> partialAtoms) {
     public static final Barrier NONE = new Barrier(Feature.NONE);
+
+    public Barrier(int features, IntSet nodes) {
+        this(features, nodes, List.of());
+    }
 
     public Barrier(int features) {
         this(features, IntSet.of());
@@ -29,20 +36,20 @@ public record Barrier(int features, IntSet nodes) {
         List<Atom> absentPaths = new ArrayList<>();
         for (Literal literal : assumptions) {
             Frame frame = literal.atom().frame();
-            IntSet ignoredNodes = literal.atom().ignoredNodes();
             if (literal.isPositive() && atom.frame().includesFrame(frame, worlds)) {
                 paths.add(literal.atom());
-            } else if (!literal.isPositive()
-                    && frame.includesFrame(atom.frame(), worlds)
-                    && (ignoredNodes == null || ignoredNodes.isEmpty())) {
+            } else if (!literal.isPositive() && frame.includesFrame(atom.frame(), worlds)) {
                 absentPaths.add(literal.atom());
             }
         }
         IntSet component = addConnectedNodes(IntArraySet.of(atom.start()), paths);
         int features = Feature.NONE;
         IntSet nodes = new IntArraySet();
+        List<Atom> partialAtoms = new ArrayList<>();
         for (Atom absent : absentPaths) {
-            if (absent.isConnection() && component.contains(absent.start())) {
+            if (absent.ignoredNodes() != null && !absent.ignoredNodes().isEmpty()) {
+                partialAtoms.addAll(component.contains(absent.start()) ? List.of(absent) : List.of());
+            } else if (absent.isConnection() && component.contains(absent.start())) {
                 nodes.add(absent.target());
             } else if (component.contains(absent.start())) {
                 features |= Feature.addSpecialCases(absent.features());
@@ -59,7 +66,7 @@ public record Barrier(int features, IntSet nodes) {
                 nodes.add(path.start());
             }
         }
-        return new Barrier(features, addConnectedNodes(nodes, paths));
+        return new Barrier(features, addConnectedNodes(nodes, paths), partialAtoms);
     }
 
     /** Returns whether every target of {@code path} has one of {@code features}. */

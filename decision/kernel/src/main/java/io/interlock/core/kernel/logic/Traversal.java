@@ -1,6 +1,7 @@
 package io.interlock.core.kernel.logic;
 
 import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.Adjacency;
@@ -61,9 +62,14 @@ public final class Traversal {
                     return false;
                 }
                 int node = component.getInt(index);
+                int size = component.size();
                 isBlocked = barrier.nodes().contains(node)
                         || worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE)
+                        || worlds.isAnyTarget(frame, node, barrier.partialAtoms())
                         || !expandNode(worlds, frame, node, previousNumber);
+                if ((barrier.features() & Feature.SOURCE) != 0) {
+                    adjacency.preferSourceward(component, index, size);
+                }
             }
             if (recorder != null) {
                 // A component is blocked by its closed switches alone, and any other is bounded by its open ones.

@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The worlds that agree with some facts and with an assignment to some of the uncertain points. Immutable. */
@@ -99,6 +100,14 @@ public final class WorldSet {
                 ? node == atom.target()
                 : hasFeature(atom.frame(), node, atom.features(), bound)
                         && (atom.ignoredNodes() == null || !atom.ignoredNodes().contains(node));
+    }
+
+    /** Returns whether, in {@code frame}, a path of one of {@code atoms} may certainly end at {@code node}. */
+    public boolean isAnyTarget(Frame frame, int node, List<Atom> atoms) {
+        return !atoms.isEmpty()
+                && atoms.stream()
+                        .anyMatch(atom ->
+                                !atom.isConnection() && isTarget(atom.withStart(frame, node), node, Truth.TRUE));
     }
 
     /** Returns whether "{@code node} has one of {@code features}" has at least the value {@code bound}. */

@@ -99,7 +99,7 @@ public final class OrderRules {
                 .formatted(deviceName, withdrawal.user(), withdrawal.justification());
     }
 
-    public static boolean awaitsApproval(InterlockState state, SwitchingOrder order) {
+    public static boolean awaitsApproval(OrderContext state, SwitchingOrder order) {
         return order.state() == SwitchingOrder.State.AWAITING_APPROVAL || findApprovalDefect(state, order) != null;
     }
 
