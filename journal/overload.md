@@ -29,3 +29,17 @@ stayed stale. After a pass of more than 25 ms, requests now pause for half as lo
 
 The router never resends on a timer, for the same reason. A forwarded request that is lost while the leader stays the same
 therefore waits for the client's retry or its deadline.
+
+## The delay limit in a real cluster
+
+`QueueDelayLimit` lowers the 200 ms to 25 ms once a backlog has lasted 1 s. Its first measurement was an overloaded
+[tenfold restoration](../docs/scale.md#large-grids) on b2f00cc3, with the client's retries. **The limit did not hold.** Of 22,714 failures,
+2,751 were 503, and 205 of 7,282 dispatches and 192 of 7,094 emergency requests failed, although the limit exempts them.
+
+The leader tested a request's wait only at its user's turn, and shedding it used up that turn. With 40 users and decisions of
+2 ms, a user could send more than one request in each round. That backlog grew until the 2 s timeout. Each pass now first sheds
+the delayed requests of all users, and nobody loses a turn (800b5fbd).
+
+At 8,000 commands/s on 420 stations, about twice the capacity, three runs with that change decided 3,118, 4,803 and 3,290 requests a
+second. Over 99.5% of the failures were 429, and no dispatch failed. Dispatches had a median of 22 to 32 ms, but **a p99 of 325 to 770 ms**,
+and once took 7.4 s. We did not isolate that tail. In the first run, the hypervisor took up to 27% of the load generator's CPU time.
