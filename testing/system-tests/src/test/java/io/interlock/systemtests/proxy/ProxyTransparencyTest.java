@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
@@ -271,6 +272,24 @@ class ProxyTransparencyTest extends AbstractProxyTest {
         runForMs(10_000);
 
         assertThat(List.of(connectMaster("g1"), connectMaster("g2"))).noneMatch(LinkEnd::isStarted);
+    }
+
+    @Test
+    void eventsThatAReplyHasOvertakenDoNotMakeABreakerUnverified() throws IOException {
+        startProxy("");
+        closeBreaker();
+        sendRequest("2e01 0600 0500 110000 81");
+        sendRequest("2e01 0600 0500 110000 01");
+        outstation.setPosition(2, "01");
+        runForMs(1_000);
+        outstation.requestInterceptor = request -> !request.startsWith("64");
+        submitRequest("alice", new Request.Command("close", "FEEDER", Action.CLOSE, false, null, true));
+        assertThat(getLastDecision().permit().state()).isEqualTo(PermitState.DISPATCHED);
+        outstation.active.sendAsdu("0301 0300 0500 010000 02");
+        outstation.active.sendAsdu("0301 0300 0500 010000 01");
+        runForMs(1_000);
+
+        assertThat(getState().findAlarm(AlarmCode.WRONG_DEVICE_MOVED, "A")).isNull();
     }
 
     @Test

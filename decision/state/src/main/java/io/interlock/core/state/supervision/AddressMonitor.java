@@ -44,7 +44,7 @@ final class AddressMonitor {
 
     /** A switch without a command has reached an end position, which it had left with {@code previous}. */
     private record Arrival(
-            int device, Action action, @Nullable Movement previous) {}
+            int device, Action action, @Nullable Movement previous, boolean mayBeOutdated) {}
 
     AddressMonitor(Supervision supervision, NetworkTables tables, Transaction transaction) {
         this.supervision = supervision;
@@ -107,15 +107,18 @@ final class AddressMonitor {
         }
     }
 
-    /** Handles the arrival of {@code device} in its opposite position, and returns the cause. */
-    Movement.Cause trackArrival(int device, Action action, boolean hasPermit) {
+    /** Handles the arrival of {@code device} in its opposite position, and returns the cause.
+     *
+     * @param mayBeOutdated true if only an event shows it, which may precede the previous movement
+     */
+    Movement.Cause trackArrival(int device, Action action, boolean hasPermit, boolean mayBeOutdated) {
         ModelDefinition.Switch definition = model.getSwitch(device);
         trackDeparture(device, !hasPermit);
         if (!hasPermit
                 && countsOnlyArrivals()
                 && !getCommands(definition.station()).isEmpty()
                 && isUncommanded(definition)) {
-            unexplainedArrivals.add(new Arrival(device, action, supervision.findLastMovement(device)));
+            unexplainedArrivals.add(new Arrival(device, action, supervision.findLastMovement(device), mayBeOutdated));
         }
         AddressEvidence evidence = supervision.evidence.findValue(definition.station());
         if (evidence != null && !evidence.suspicions().isEmpty()) {
@@ -173,7 +176,8 @@ final class AddressMonitor {
                     && arrival.previous().cause() == Movement.Cause.UNCOMMANDED
                     && arrival.previous().logTimeMs() > startMs) {
                 withdrawSuspicion(command, model.getPoints().getId(arrival.device()));
-            } else if (transaction.getLogTimeMs() - startMs <= computeOperatingWindowMs(command)
+            } else if (!arrival.mayBeOutdated()
+                    && transaction.getLogTimeMs() - startMs <= computeOperatingWindowMs(command)
                     && isUnmoved(command)) {
                 suspectPoints(command, arrival.device());
             }

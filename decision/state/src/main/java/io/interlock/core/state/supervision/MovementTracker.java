@@ -134,7 +134,10 @@ final class MovementTracker {
     private void trackMovement(int device, Action action, PointHistory history) {
         long logTimeMs = transaction.getLogTimeMs();
         Permit permit = findPermit(device, action);
-        Movement.Cause cause = addresses.trackArrival(device, action, permit != null);
+        boolean isConfirmed =
+                tables.stations().getReported(device) == (action == Action.OPEN ? Reading.OPEN : Reading.CLOSED);
+        boolean mayBeOutdated = !isConfirmed && mayBeQueuedEvent(history);
+        Movement.Cause cause = addresses.trackArrival(device, action, permit != null, mayBeOutdated);
         Movement movement = new Movement(
                 history.point(),
                 model.getSwitch(device).station(),
