@@ -9,6 +9,7 @@
 
   <modules>
     <module>decision/model</module>
+    <module>decision/api</module>
     <module>decision/kernel</module>
     <module>decision/prover</module>
     <module>decision/explain</module>

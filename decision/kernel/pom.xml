@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-model</artifactId>
+      <artifactId>interlock-api</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
+      <artifactId>interlock-state</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
       <artifactId>interlock-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -12,13 +12,19 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.interlock</groupId>
+      <artifactId>interlock-state</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-csv</artifactId>
       <version>1.14.1</version>
     </dependency>
     <dependency>
       <groupId>io.interlock</groupId>
-      <artifactId>interlock-planning</artifactId>
+      <artifactId>interlock-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
+      <artifactId>interlock-planning</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
       <artifactId>interlock-replica</artifactId>
       <version>${project.version}</version>
     </dependency>

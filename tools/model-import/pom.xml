@@ -13,6 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>io.interlock</groupId>
+      <artifactId>interlock-explain</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
       <artifactId>interlock-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.DecisionPage;
 import io.interlock.core.api.Permit;
-import io.interlock.core.rules.Reason;
+import io.interlock.core.api.Reason;
 import io.interlock.protocol.codec.CsvRows;
 import io.interlock.protocol.codec.Json;
 import java.io.IOException;

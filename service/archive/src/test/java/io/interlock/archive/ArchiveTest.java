@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveTest {
-    private static final RecordedRun RUN = new RecordedRun(Duration.ofDays(1));
+    private static final ArchivedRun RUN = new ArchivedRun(Duration.ofDays(1));
 
     private Archive archive;
 
@@ -90,7 +90,7 @@ class ArchiveTest {
         String steppedEntry = Json.format(entries.getFirst())
                 .replace("\"wallTimeMs\" : " + first.wallTimeMs(), "\"wallTimeMs\" : 9999999999");
         entries.set(0, Json.read(steppedEntry.getBytes(UTF_8), ArchiveEntry.class));
-        assertThat(RecordedRun.createArchive(entries)
+        assertThat(ArchivedRun.createArchive(entries)
                         .searchDecisions(DecisionQuery.ALL)
                         .decisions()
                         .getLast()
@@ -106,7 +106,7 @@ class ArchiveTest {
         }
         assertThat(copy.verifyHashChain())
                 .isEqualTo(archive.verifyHashChain())
-                .isEqualTo(RecordedRun.createArchive(RUN.entries).verifyHashChain());
+                .isEqualTo(ArchivedRun.createArchive(RUN.entries).verifyHashChain());
     }
 
     @Test
@@ -123,7 +123,7 @@ class ArchiveTest {
         String entry = Json.format(RUN.entries.getFirst())
                 .replace("\"OPEN\"", "\"CLOSE\"")
                 .replace("\"synchronize\" : false", "\"synchronize\" : true");
-        archive = RecordedRun.createArchive(List.of(Json.read(entry.getBytes(UTF_8), ArchiveEntry.class)));
+        archive = ArchivedRun.createArchive(List.of(Json.read(entry.getBytes(UTF_8), ArchiveEntry.class)));
 
         assertThat(exportDecisions(DecisionExport.CSV)).contains("\"A.Q0\",\"SYNCHRONIZE\"");
     }
@@ -132,7 +132,7 @@ class ArchiveTest {
     void startsTheMovementsOfASwitchWithItsUnarchivedOneExactlyOnce() {
         Movement closing = new Movement("Q", "A", Action.CLOSE, Movement.Cause.UNCOMMANDED, null, null, 5, 0, 0, 0);
         Movement opening = new Movement("Q", "A", Action.OPEN, Movement.Cause.UNCOMMANDED, null, null, 5, 0, 0, 70);
-        Archive limited = RecordedRun.createArchive(
+        Archive limited = ArchivedRun.createArchive(
                 List.of(new ArchiveEntry(5, 0, null, List.of(new Event(5, 0, closing)), null)));
 
         MovementPage first = limited.searchMovements(new SwitchEventQuery(null, "Q", 1, null), null, opening);
@@ -153,7 +153,7 @@ class ArchiveTest {
         ByteArrayOutputStream backup = new ByteArrayOutputStream();
         BackupFile.write(backup, RUN.entries.get(1).networkVersion(), snapshot, archive);
         String expectedHash =
-                RecordedRun.createArchive(RUN.entries.subList(0, 2)).verifyHashChain();
+                ArchivedRun.createArchive(RUN.entries.subList(0, 2)).verifyHashChain();
 
         MutationFuzzer.fuzzDecoder(backup.toByteArray(), bytes -> {
             Archive restored = new Archive(new MemoryStore());

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.archive.audit.AuditReport;
 import io.interlock.archive.store.MemoryStore;
-import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.api.Reading;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.Json;
@@ -17,8 +17,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AuditTest {
-    private final RecordedRun run = new RecordedRun(Duration.ofDays(1));
-    private final Archive archive = RecordedRun.createArchive(run.entries);
+    private final ArchivedRun run = new ArchivedRun(Duration.ofDays(1));
+    private final Archive archive = ArchivedRun.createArchive(run.entries);
 
     @Test
     void replaysEveryDecision() {
@@ -31,7 +31,7 @@ class AuditTest {
 
     @Test
     void retentionDeletesHistoryButNoDecision() {
-        History history = new RecordedRun(Duration.ofMinutes(40)).history;
+        History history = new ArchivedRun(Duration.ofMinutes(40)).history;
         AuditReport report = auditArchive(archive, history);
         assertThat(report.mismatches()).isEmpty();
         assertThat(report.replayedDecisionCount()).isBetween(4L, 7L);
@@ -60,7 +60,7 @@ class AuditTest {
     @Test
     void detectsRemovedEntryInRebuiltHashChain() {
         ArchiveEntry removed = run.entries.remove(2);
-        assertThat(auditArchive(RecordedRun.createArchive(run.entries), run.history)
+        assertThat(auditArchive(ArchivedRun.createArchive(run.entries), run.history)
                         .mismatches())
                 .containsExactly("the archive differs from the log at network version " + removed.networkVersion());
     }

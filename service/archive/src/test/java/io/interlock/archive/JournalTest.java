@@ -9,12 +9,13 @@ import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.OrderStep;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
@@ -22,7 +23,6 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.TestInterlock;
-import io.interlock.core.telemetry.PointValue;
 import io.interlock.protocol.http.JournalPage;
 import io.interlock.protocol.http.JournalRecord;
 import io.interlock.protocol.http.JournalRecord.Kind;
@@ -60,7 +60,7 @@ class JournalTest {
     void recordsAnIncidentInOrderWithItsUsersAndJustifications() {
         runIncident();
 
-        List<JournalRecord> records = readPages(RecordedRun.createArchive(listEntries()), JournalQuery.ALL);
+        List<JournalRecord> records = readPages(ArchivedRun.createArchive(listEntries()), JournalQuery.ALL);
 
         assertThat(records)
                 .map(record -> record.kind() + " " + record.event() + " " + record.user())
@@ -133,7 +133,7 @@ class JournalTest {
     void indexesTheEntriesThatReplaceRemovedOnes() {
         runIncident();
         List<ArchiveEntry> entries = listEntries();
-        Archive archive = RecordedRun.createArchive(entries);
+        Archive archive = ArchivedRun.createArchive(entries);
         ArchiveEntry release = entries.get(2);
         long version = entries.get(5).networkVersion();
 
@@ -261,7 +261,7 @@ class JournalTest {
 
     private static String exportCsv(List<ArchiveEntry> entries, JournalCsv format) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        format.writeRecords(RecordedRun.createArchive(entries), JournalQuery.ALL, MODEL, output);
+        format.writeRecords(ArchivedRun.createArchive(entries), JournalQuery.ALL, MODEL, output);
         return output.toString(UTF_8);
     }
 }

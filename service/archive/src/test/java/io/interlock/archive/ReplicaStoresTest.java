@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaStoresTest {
     private static final Duration RETENTION = Duration.ofDays(1);
-    private static final List<ArchiveEntry> ENTRIES = new RecordedRun(RETENTION).entries;
+    private static final List<ArchiveEntry> ENTRIES = new ArchivedRun(RETENTION).entries;
 
     enum Damage {
         TRUNCATE,
@@ -60,7 +60,7 @@ class ReplicaStoresTest {
         try (Archive archive = openArchive()) {
             archive.append(ENTRIES);
             assertThat(archive.verifyHashChain())
-                    .isEqualTo(RecordedRun.createArchive(ENTRIES).verifyHashChain());
+                    .isEqualTo(ArchivedRun.createArchive(ENTRIES).verifyHashChain());
             assertThat(archive.findReceipt("alice", "=request0")).isNotNull();
         }
     }

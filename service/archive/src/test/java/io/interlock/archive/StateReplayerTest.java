@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StateReplayerTest {
-    private final RecordedRun run = new RecordedRun(Duration.ofDays(1));
+    private final ArchivedRun run = new ArchivedRun(Duration.ofDays(1));
 
     @Test
     void rebuildsEachStateInAnyOrder() {
@@ -48,7 +48,7 @@ class StateReplayerTest {
 
     @Test
     void namesTheRetainedPeriod() {
-        StateReplayer replayer = createReplayer(new RecordedRun(Duration.ofMinutes(40)).history);
+        StateReplayer replayer = createReplayer(new ArchivedRun(Duration.ofMinutes(40)).history);
         Decision expired = run.decisions.getFirst();
 
         assertThatThrownBy(() -> replayer.resolveTime(expired.wallTimeMs())).hasMessageContaining("history starts at");

@@ -2,8 +2,8 @@ package io.interlock.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.model.Action;
-import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.iec104.asdu.Asdu;

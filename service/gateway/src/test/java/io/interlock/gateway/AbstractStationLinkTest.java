@@ -3,7 +3,7 @@ package io.interlock.gateway;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
 
-import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.transport.Identity;
 import java.util.List;
 import java.util.stream.IntStream;

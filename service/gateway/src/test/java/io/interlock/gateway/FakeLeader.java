@@ -3,12 +3,12 @@ package io.interlock.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
+import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.format.FormatLevel;
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.PointValue;
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.StationReport.CommandReport;
-import io.interlock.core.telemetry.StationReport.Watermark;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.MessageCodec;
 import io.interlock.protocol.gateway.GatewayToReplica;

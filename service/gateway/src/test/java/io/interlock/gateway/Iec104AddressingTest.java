@@ -1,17 +1,17 @@
 package io.interlock.gateway;
 
-import static io.interlock.core.telemetry.PointValue.CLOSED;
-import static io.interlock.core.telemetry.PointValue.LIVE;
-import static io.interlock.core.telemetry.PointValue.OPEN;
-import static io.interlock.core.telemetry.PointValue.UNCONFIRMED;
+import static io.interlock.core.api.telemetry.PointValue.CLOSED;
+import static io.interlock.core.api.telemetry.PointValue.LIVE;
+import static io.interlock.core.api.telemetry.PointValue.OPEN;
+import static io.interlock.core.api.telemetry.PointValue.UNCONFIRMED;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_OFF;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
-import io.interlock.core.telemetry.PointValue;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.iec104.asdu.Asdu;

@@ -1,13 +1,13 @@
 package io.interlock.gateway;
 
-import static io.interlock.core.telemetry.CommandStatus.ACKNOWLEDGED;
-import static io.interlock.core.telemetry.CommandStatus.NOT_EXECUTED;
+import static io.interlock.core.api.telemetry.CommandStatus.ACKNOWLEDGED;
+import static io.interlock.core.api.telemetry.CommandStatus.NOT_EXECUTED;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_OFF;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.telemetry.CommandStatus;
 import io.interlock.core.model.Action;
-import io.interlock.core.telemetry.CommandStatus;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;

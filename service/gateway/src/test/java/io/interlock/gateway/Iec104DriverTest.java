@@ -1,12 +1,12 @@
 package io.interlock.gateway;
 
-import static io.interlock.core.telemetry.CommandStatus.ACKNOWLEDGED;
-import static io.interlock.core.telemetry.CommandStatus.NOT_EXECUTED;
-import static io.interlock.core.telemetry.PointValue.BAD_QUALITY;
-import static io.interlock.core.telemetry.PointValue.CLOSED;
-import static io.interlock.core.telemetry.PointValue.LIVE;
-import static io.interlock.core.telemetry.PointValue.OPEN;
-import static io.interlock.core.telemetry.PointValue.UNCONFIRMED;
+import static io.interlock.core.api.telemetry.CommandStatus.ACKNOWLEDGED;
+import static io.interlock.core.api.telemetry.CommandStatus.NOT_EXECUTED;
+import static io.interlock.core.api.telemetry.PointValue.BAD_QUALITY;
+import static io.interlock.core.api.telemetry.PointValue.CLOSED;
+import static io.interlock.core.api.telemetry.PointValue.LIVE;
+import static io.interlock.core.api.telemetry.PointValue.OPEN;
+import static io.interlock.core.api.telemetry.PointValue.UNCONFIRMED;
 import static io.interlock.iec104.asdu.AsduType.M_DP_NA_1;
 import static io.interlock.iec104.asdu.AsduType.M_DP_TB_1;
 import static io.interlock.iec104.asdu.AsduType.M_ME_NC_1;
@@ -15,8 +15,8 @@ import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
-import io.interlock.core.telemetry.PointValue;
 import io.interlock.core.testing.MutationFuzzer;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduCodec;

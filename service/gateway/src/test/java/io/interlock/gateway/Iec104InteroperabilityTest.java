@@ -6,11 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.model.Action;
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.FieldCommand;
-import io.interlock.core.telemetry.PointValue;
-import io.interlock.core.telemetry.StationReport;
 import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;

@@ -1,18 +1,18 @@
 package io.interlock.gateway;
 
-import static io.interlock.core.telemetry.PointValue.BAD_QUALITY;
-import static io.interlock.core.telemetry.PointValue.CLOSED;
-import static io.interlock.core.telemetry.PointValue.LIVE;
-import static io.interlock.core.telemetry.PointValue.OPEN;
-import static io.interlock.core.telemetry.PointValue.UNCONFIRMED;
+import static io.interlock.core.api.telemetry.PointValue.BAD_QUALITY;
+import static io.interlock.core.api.telemetry.PointValue.CLOSED;
+import static io.interlock.core.api.telemetry.PointValue.LIVE;
+import static io.interlock.core.api.telemetry.PointValue.OPEN;
+import static io.interlock.core.api.telemetry.PointValue.UNCONFIRMED;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_OFF;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.telemetry.ObjectEvent;
-import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.api.telemetry.ObjectEvent;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;

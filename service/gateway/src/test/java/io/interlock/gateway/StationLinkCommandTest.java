@@ -2,9 +2,9 @@ package io.interlock.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.model.Action;
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import io.interlock.protocol.station.CommandState;
 import io.interlock.protocol.station.SwitchState;

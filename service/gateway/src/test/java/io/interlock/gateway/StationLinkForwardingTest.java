@@ -1,16 +1,16 @@
 package io.interlock.gateway;
 
-import static io.interlock.core.telemetry.PointValue.BAD_QUALITY;
-import static io.interlock.core.telemetry.PointValue.CLOSED;
-import static io.interlock.core.telemetry.PointValue.DEAD;
-import static io.interlock.core.telemetry.PointValue.LIVE;
-import static io.interlock.core.telemetry.PointValue.OPEN;
+import static io.interlock.core.api.telemetry.PointValue.BAD_QUALITY;
+import static io.interlock.core.api.telemetry.PointValue.CLOSED;
+import static io.interlock.core.api.telemetry.PointValue.DEAD;
+import static io.interlock.core.api.telemetry.PointValue.LIVE;
+import static io.interlock.core.api.telemetry.PointValue.OPEN;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.StationReport.Watermark;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
 import io.interlock.protocol.gateway.ReplicaToGateway.CatalogChanges;
 import io.interlock.protocol.gateway.ReplicaToGateway.SnapshotRequest;

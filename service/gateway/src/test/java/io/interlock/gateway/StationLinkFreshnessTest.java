@@ -1,6 +1,6 @@
 package io.interlock.gateway;
 
-import static io.interlock.core.telemetry.PointValue.CLOSED;
+import static io.interlock.core.api.telemetry.PointValue.CLOSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;

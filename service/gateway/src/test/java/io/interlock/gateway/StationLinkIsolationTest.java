@@ -1,6 +1,6 @@
 package io.interlock.gateway;
 
-import static io.interlock.core.telemetry.PointValue.OPEN;
+import static io.interlock.core.api.telemetry.PointValue.OPEN;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
 import static org.assertj.core.api.Assertions.assertThat;
 

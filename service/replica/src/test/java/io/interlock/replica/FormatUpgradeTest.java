@@ -3,8 +3,8 @@ package io.interlock.replica;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.format.FormatLevel;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.replica.peer.PeerLevels;

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Submission;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.replica.simulation.SimulatedReplica;

@@ -13,13 +13,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Snapshots, compaction, large payloads and followers that are behind. */
 class CatchUpTest {
-    private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private final SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3);
 
     @Test
     void commitsPromptlyWhenTheOnlyFollowerIsThousandsOfEntriesBehind() {
         cluster.snapshotIntervalEntries = 50_000;
         cluster.loadBatchSize = 5;
-        SimulatedReplica lagging = cluster.startAll().listFollowers().getFirst();
+        SimulatedLogMember lagging = cluster.startAll().listFollowers().getFirst();
         cluster.isolateReplica(lagging.id);
         cluster.runForMs(1_400);
 
@@ -49,7 +49,7 @@ class CatchUpTest {
     void takesASnapshotOnceTheEntriesToReplayOutweighIt(int snapshotBytes, boolean isSnapshotExpected) {
         cluster.snapshotIntervalEntries = 50_000;
         cluster.snapshotBytes = snapshotBytes;
-        SimulatedReplica leader = cluster.startAll().getLeader();
+        SimulatedLogMember leader = cluster.startAll().getLeader();
         leader.appendEntry(13 << 20);
         cluster.runForMs(1_000);
         long firstSnapshotIndex = leader.log.getStatus().snapshotIndex();
@@ -67,9 +67,9 @@ class CatchUpTest {
         cluster.snapshotIntervalEntries = 1_000;
         cluster.installDurationNs = 3_000_000_000L;
         cluster.startAll().runForMs(5_500);
-        SimulatedReplica joining = cluster.startReplica("r4");
+        SimulatedLogMember joining = cluster.startReplica("r4");
 
-        cluster.awaitSuccess(cluster.getLeader().log.addMember("r4", SimulatedCluster.formatAddress("r4")));
+        cluster.awaitSuccess(cluster.getLeader().log.addMember("r4", SimulatedLogCluster.formatAddress("r4")));
         cluster.runForMs(2_500);
         assertThat(joining.log.getStatus().role()).isEqualTo(ReplicationStatus.Role.LEARNER);
         assertThat(joining.log.getStatus().detail()).isEqualTo("installing a snapshot");
@@ -86,14 +86,14 @@ class CatchUpTest {
         cluster.world.setLatency(15_000_000, 20_000_000);
         cluster.startAll().startReplica("r4");
 
-        cluster.awaitSuccess(cluster.getLeader().log.addMember("r4", SimulatedCluster.formatAddress("r4")));
+        cluster.awaitSuccess(cluster.getLeader().log.addMember("r4", SimulatedLogCluster.formatAddress("r4")));
 
         assertThat(cluster.awaitConvergence()).isLessThan(1_000);
     }
 
     @Test
     void replicatesALargeEntryUnderTheSameLeader() {
-        SimulatedReplica leader = cluster.startAll().getLeader();
+        SimulatedLogMember leader = cluster.startAll().getLeader();
         cluster.loadBatchSize = 0;
 
         byte[] payload = leader.appendEntry(20 << 20);

@@ -30,9 +30,9 @@ class FailoverTest {
         final int maxGapMs;
 
         @SuppressWarnings("ImmutableEnumChecker") // The lambdas capture nothing.
-        final BiConsumer<SimulatedCluster, SimulatedReplica> injector;
+        final BiConsumer<SimulatedLogCluster, SimulatedLogMember> injector;
 
-        LeaderFault(int maxGapMs, BiConsumer<SimulatedCluster, SimulatedReplica> injector) {
+        LeaderFault(int maxGapMs, BiConsumer<SimulatedLogCluster, SimulatedLogMember> injector) {
             this.maxGapMs = maxGapMs;
             this.injector = injector;
         }
@@ -42,9 +42,9 @@ class FailoverTest {
     @EnumSource
     void electsASuccessorWithoutSplitVotes(LeaderFault fault) {
         for (int seed = 0; seed < TRIAL_COUNT; seed++) {
-            SimulatedCluster cluster = new SimulatedCluster(seed, seed % 2 == 0 ? 3 : 5).startAll();
+            SimulatedLogCluster cluster = new SimulatedLogCluster(seed, seed % 2 == 0 ? 3 : 5).startAll();
             cluster.runForMs(100 + seed);
-            SimulatedReplica leader = cluster.getLeader();
+            SimulatedLogMember leader = cluster.getLeader();
             long term = leader.leaderTerm;
 
             fault.injector.accept(cluster, leader);
@@ -61,7 +61,7 @@ class FailoverTest {
     @Test
     void failsOverPromptlyAtRoundTripsOf20Ms() {
         for (int seed = 0; seed < TRIAL_COUNT; seed++) {
-            SimulatedCluster cluster = new SimulatedCluster(seed, seed % 2 == 0 ? 3 : 5);
+            SimulatedLogCluster cluster = new SimulatedLogCluster(seed, seed % 2 == 0 ? 3 : 5);
             cluster.world.setLatency(9_500_000, 10_500_000);
             cluster.startAll().runForMs(500 + seed);
             int leaderCount = cluster.history.getLeaderCount();
@@ -76,8 +76,8 @@ class FailoverTest {
 
     @Test
     void keepsTheLeaderWhileAFollowerFailsAndReturns() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
-        SimulatedReplica follower = cluster.listFollowers().getFirst();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
+        SimulatedLogMember follower = cluster.listFollowers().getFirst();
         cluster.runForMs(100);
         List<Runnable> faults = List.of(
                 follower.process::pause,
@@ -98,7 +98,7 @@ class FailoverTest {
 
     @Test
     void keepsTheLeaderWhenAllReplicasPauseTogether() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
 
         cluster.replicas.values().forEach(replica -> replica.process.pause());
         cluster.runForMs(3_000);
@@ -110,7 +110,7 @@ class FailoverTest {
 
     @Test
     void keepsTheLeaderAndElectsANewOneWhenAllSyncsAreSlowerThanTheTimeout() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 5).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 5).startAll();
 
         cluster.replicas.keySet().forEach(id -> cluster.getDisk(id).setMaxLatencyNs(300_000_000));
         cluster.runForMs(10_000);
@@ -123,7 +123,7 @@ class FailoverTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void electsNoLeaderBeforeBothVotesAreDurable(int slowFollowerIndex) {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         cluster.loadBatchSize = 0;
         cluster.runForMs(100);
         cluster.getDisk(cluster.listFollowers().get(slowFollowerIndex).id).setMaxLatencyNs(10_000_000_000L);
@@ -137,9 +137,9 @@ class FailoverTest {
 
     @Test
     void handsOverWhenOnlyTheDiskOfTheLeaderIsSlow() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         cluster.runForMs(100);
-        SimulatedReplica leader = cluster.getLeader();
+        SimulatedLogMember leader = cluster.getLeader();
         int entryCount = cluster.history.getEntryCount();
 
         cluster.getDisk(leader.id).setMaxLatencyNs(2_000_000_000);
@@ -154,8 +154,8 @@ class FailoverTest {
 
     @Test
     void waitsLongerForASilentLeaderWhileTheTimeoutIsExtended() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
-        SimulatedReplica leader = cluster.getLeader();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
+        SimulatedLogMember leader = cluster.getLeader();
         cluster.listFollowers().getFirst().log.setLeaderTimeoutExtended(true);
 
         cluster.isolateReplica(leader.id);
@@ -168,9 +168,9 @@ class FailoverTest {
 
     @Test
     void transfersLeadershipOnRequest() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 5).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 5).startAll();
         cluster.runForMs(100);
-        SimulatedReplica leader = cluster.getLeader();
+        SimulatedLogMember leader = cluster.getLeader();
 
         cluster.awaitSuccess(leader.log.transferLeadership());
 
@@ -180,7 +180,7 @@ class FailoverTest {
 
     @Test
     void losesNoAppendWhenATransferTimesOut() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         cluster.replicas.keySet().forEach(id -> cluster.getDisk(id).setMaxLatencyNs(600_000_000));
         cluster.runForMs(100);
 
@@ -194,8 +194,8 @@ class FailoverTest {
 
     @Test
     void refusesAReadOnAnIsolatedLeader() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
-        SimulatedReplica leader = cluster.getLeader();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
+        SimulatedLogMember leader = cluster.getLeader();
         cluster.replicas.values().forEach(replica -> cluster.awaitSuccess(replica.log.awaitReadBarrier()));
 
         cluster.isolateReplica(leader.id);
@@ -206,14 +206,14 @@ class FailoverTest {
 
     @Test
     void answersAReadThatArrivesBeforeTheFirstCommitOfTheLeader() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         cluster.runForMs(100);
         cluster.replicas.keySet().forEach(id -> cluster.getDisk(id).setMaxLatencyNs(10_000_000));
         long term = cluster.getLeader().leaderTerm;
         cluster.getLeader().process.kill();
 
         List<CompletableFuture<Void>> barriers = new ArrayList<>();
-        for (SimulatedReplica replica : cluster.listLiveReplicas()) {
+        for (SimulatedLogMember replica : cluster.listLiveReplicas()) {
             cluster.waitUntil(() -> replica.log.getStatus().term() > term
                     && replica.log.getStatus().leaderId() != null);
             barriers.add(replica.log.awaitReadBarrier());
@@ -225,8 +225,8 @@ class FailoverTest {
 
     @Test
     void handsOverWhileTheElectedReplicaInstallsASnapshot() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
-        SimulatedReplica installer = cluster.listFollowers().getFirst();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
+        SimulatedLogMember installer = cluster.listFollowers().getFirst();
         cluster.installDurationNs = 60_000_000_000L;
         cluster.isolateReplica(installer.id);
         cluster.runForMs(5_000);
@@ -242,10 +242,10 @@ class FailoverTest {
 
     @Test
     void discardsAnAppendOfAnotherTerm() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         cluster.loadBatchSize = 0;
         cluster.runForMs(100);
-        SimulatedReplica leader = cluster.getLeader();
+        SimulatedLogMember leader = cluster.getLeader();
         long lastIndex = leader.log.getStatus().lastIndex();
 
         leader.log.append(leader.leaderTerm - 1, new byte[20]);
@@ -256,9 +256,9 @@ class FailoverTest {
 
     @Test
     void stepsDownRatherThanSkipAnAppendBeyondTheBacklogLimit() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3);
         cluster.snapshotIntervalEntries = 50_000;
-        SimulatedReplica leader = cluster.startAll().getLeader();
+        SimulatedLogMember leader = cluster.startAll().getLeader();
 
         IntStream.rangeClosed(0, RaftCore.MAX_UNCOMMITTED_ENTRIES).forEach(i -> leader.appendEntry(12));
 
@@ -269,8 +269,8 @@ class FailoverTest {
     @Test
     void keepsTheLeaderWhenAllFollowersPauseBriefly() {
         for (int seed = 0; seed < TRIAL_COUNT; seed++) {
-            SimulatedCluster cluster = new SimulatedCluster(seed, 3).startAll();
-            List<SimulatedReplica> followers = cluster.listFollowers();
+            SimulatedLogCluster cluster = new SimulatedLogCluster(seed, 3).startAll();
+            List<SimulatedLogMember> followers = cluster.listFollowers();
 
             followers.forEach(follower -> follower.process.pause());
             cluster.runForMs(50 + 5 * seed);

@@ -1,6 +1,6 @@
 package io.interlock.replication;
 
-import static io.interlock.replication.SimulatedCluster.MILLISECOND_NS;
+import static io.interlock.replication.SimulatedLogCluster.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.replication.model.Entry;
@@ -49,7 +49,7 @@ class MembershipFailureTest {
         }
     }
 
-    private SimulatedCluster cluster;
+    private SimulatedLogCluster cluster;
 
     /** A step is a configuration that reaches one disk. After each step, each largest minority of consecutive ids fails. */
     @ParameterizedTest
@@ -146,7 +146,7 @@ class MembershipFailureTest {
     void reportsAnIncompleteChangeOnEveryReplicaAndKeepsServing(Change change) {
         startChangeWithSlowLearner(change);
 
-        assertThat(cluster.listLiveReplicas()).noneMatch(SimulatedReplica::isClean);
+        assertThat(cluster.listLiveReplicas()).noneMatch(SimulatedLogMember::isClean);
         assertThat(List.of("r1", "r2")).allSatisfy(id -> {
             ReplicationStatus status = cluster.replicas.get(id).log.getStatus();
             assertThat(status.isReady()).isTrue();
@@ -170,7 +170,7 @@ class MembershipFailureTest {
         } else {
             // Without any change, these failures would have stopped the cluster too.
             cluster.runForMs(200);
-            assertThat(cluster.listLiveReplicas()).noneMatch(SimulatedReplica::isClean);
+            assertThat(cluster.listLiveReplicas()).noneMatch(SimulatedLogMember::isClean);
         }
 
         cluster.world.heal();
@@ -190,7 +190,7 @@ class MembershipFailureTest {
             for (int elapsedUs = 0;
                     previous.equals(ids.stream().map(this::readMembership).toList());
                     elapsedUs += 500) {
-                assertThat(elapsedUs).isLessThan(SimulatedCluster.RECOVERY_TIMEOUT_MS * 1_000);
+                assertThat(elapsedUs).isLessThan(SimulatedLogCluster.RECOVERY_TIMEOUT_MS * 1_000);
                 cluster.world.runFor(500_000);
             }
         }
@@ -205,9 +205,9 @@ class MembershipFailureTest {
     }
 
     private void startChange(Change change, int delayMs) {
-        cluster = new SimulatedCluster(1, change.oldSize).startAll();
+        cluster = new SimulatedLogCluster(1, change.oldSize).startAll();
         cluster.runForMs(delayMs);
-        SimulatedReplica leader = cluster.getLeader();
+        SimulatedLogMember leader = cluster.getLeader();
         assertThat(leader.id).isEqualTo("r1");
         cluster.world.setLatency(50_000, 3 * MILLISECOND_NS);
         String id = change.getSubjectId();
@@ -218,7 +218,7 @@ class MembershipFailureTest {
         if (change.newSize < change.oldSize) {
             cluster.awaitSuccess(leader.log.removeMember(id));
         } else if (change.newSize > change.oldSize) {
-            cluster.awaitSuccess(leader.log.addMember(id, SimulatedCluster.formatAddress(id)));
+            cluster.awaitSuccess(leader.log.addMember(id, SimulatedLogCluster.formatAddress(id)));
         }
         if (change.newSize >= change.oldSize) {
             cluster.startReplica(id);
@@ -234,7 +234,7 @@ class MembershipFailureTest {
 
     private void awaitCompletion(Change change) {
         cluster.awaitConvergence();
-        cluster.waitUntil(() -> cluster.listLiveReplicas().stream().anyMatch(SimulatedReplica::isClean));
+        cluster.waitUntil(() -> cluster.listLiveReplicas().stream().anyMatch(SimulatedLogMember::isClean));
         assertThat(listNewMemberIds(change).stream().map(this::readMembership).filter(change::isResult))
                 .as("disks with the new membership once a replica is clean")
                 .hasSizeGreaterThan(change.newSize / 2);

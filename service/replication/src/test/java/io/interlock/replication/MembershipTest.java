@@ -8,19 +8,19 @@ import org.junit.jupiter.api.Test;
 
 /** Adding, removing and replacing replicas under load. */
 class MembershipTest {
-    private final SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
-    private final SimulatedReplica leader = cluster.getLeader();
+    private final SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
+    private final SimulatedLogMember leader = cluster.getLeader();
 
     @Test
     void growsToFiveReplicasThatSurviveTwoFailures() {
-        SimulatedReplica follower = cluster.listFollowers().getFirst();
+        SimulatedLogMember follower = cluster.listFollowers().getFirst();
         for (String id : List.of("r4", "r5")) {
-            SimulatedReplica replica = cluster.startReplica(id);
+            SimulatedLogMember replica = cluster.startReplica(id);
             cluster.runForMs(1_000);
             assertThat(replica.log.getStatus().lastIndex())
                     .as("entries before it is added")
                     .isZero();
-            cluster.awaitSuccess(leader.log.addMember(id, SimulatedCluster.formatAddress(id)));
+            cluster.awaitSuccess(leader.log.addMember(id, SimulatedLogCluster.formatAddress(id)));
         }
         cluster.awaitConvergence();
         cluster.runForMs(200);
@@ -34,7 +34,7 @@ class MembershipTest {
 
     @Test
     void ignoresARemovedReplicaUntilItIsAddedAgain() {
-        SimulatedReplica removed = cluster.listFollowers().getFirst();
+        SimulatedLogMember removed = cluster.listFollowers().getFirst();
         cluster.runForMs(100);
 
         cluster.awaitSuccess(leader.log.removeMember(removed.id));
@@ -42,14 +42,14 @@ class MembershipTest {
         assertThat(listVoterIds()).hasSize(2).doesNotContain(removed.id);
         assertThat(removed.isReady()).isFalse();
 
-        cluster.awaitSuccess(leader.log.addMember(removed.id, SimulatedCluster.formatAddress(removed.id)));
+        cluster.awaitSuccess(leader.log.addMember(removed.id, SimulatedLogCluster.formatAddress(removed.id)));
         cluster.awaitConvergence();
         assertThat(cluster.history.getLeaderCount()).isEqualTo(1);
     }
 
     @Test
     void replacesAReplicaAtANewAddress() {
-        SimulatedReplica lost = cluster.listFollowers().getFirst();
+        SimulatedLogMember lost = cluster.listFollowers().getFirst();
         lost.process.powerOff();
         cluster.getDisk(lost.id).replaceFiles(Map.of());
 
@@ -66,7 +66,7 @@ class MembershipTest {
 
     @Test
     void rejectsInvalidChanges() {
-        SimulatedReplica follower = cluster.listFollowers().getFirst();
+        SimulatedLogMember follower = cluster.listFollowers().getFirst();
         cluster.listFollowers().getLast().process.kill();
         cluster.runForMs(100);
 

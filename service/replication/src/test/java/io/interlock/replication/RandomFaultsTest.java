@@ -20,7 +20,7 @@ class RandomFaultsTest {
     private static final int FAULT_COUNT = 60;
 
     private final Map<String, Map<String, byte[]>> diskImages = new TreeMap<>();
-    private SimulatedCluster cluster;
+    private SimulatedLogCluster cluster;
     private RandomGenerator random;
     /** The guarantees assume at most one bad disk at a time. It stays bad until the cluster has converged. */
     private String badDiskId;
@@ -51,12 +51,12 @@ class RandomFaultsTest {
     }
 
     private long runSimulation(long seed) {
-        cluster = new SimulatedCluster(seed, isChangingMembership ? 5 : new int[] {3, 5, 3, 5, 4}[(int) (seed % 5)]);
+        cluster = new SimulatedLogCluster(seed, isChangingMembership ? 5 : new int[] {3, 5, 3, 5, 4}[(int) (seed % 5)]);
         random = cluster.world.createRandom();
         cluster.isExpectedFailure = message -> message.endsWith("Input/output error");
         cluster.snapshotIntervalEntries = random.nextInt(20, 400);
         cluster.snapshotBytes = random.nextInt(8) == 0 ? 100_000 : 100;
-        cluster.installDurationNs = random.nextInt(100) * SimulatedCluster.MILLISECOND_NS;
+        cluster.installDurationNs = random.nextInt(100) * SimulatedLogCluster.MILLISECOND_NS;
         cluster.world.setLatency(50_000, random.nextBoolean() ? 500_000 : 10_000_000);
         cluster.startAll();
         for (int i = 0; i < FAULT_COUNT; i++) {
@@ -71,13 +71,13 @@ class RandomFaultsTest {
         return cluster.world.getEventCount();
     }
 
-    private SimulatedReplica chooseReplica() {
-        SimulatedReplica anyReplica =
+    private SimulatedLogMember chooseReplica() {
+        SimulatedLogMember anyReplica =
                 List.copyOf(cluster.replicas.values()).get(random.nextInt(cluster.replicas.size()));
         return random.nextInt(3) == 0 ? cluster.findLeader().orElse(anyReplica) : anyReplica;
     }
 
-    private void injectFault(SimulatedReplica replica) {
+    private void injectFault(SimulatedLogMember replica) {
         SimulatedStorage disk = cluster.getDisk(replica.id);
         switch (random.nextInt(24)) {
             case 0 -> replica.process.kill();
@@ -89,7 +89,7 @@ class RandomFaultsTest {
             case 3 -> cluster.isolateReplica(replica.id);
             case 4, 5 -> cluster.world.block(replica.id, chooseReplica().id);
             case 6 -> disk.failAfterOperations(random.nextInt(30));
-            case 7 -> disk.setMaxLatencyNs(random.nextInt(1, 150) * SimulatedCluster.MILLISECOND_NS);
+            case 7 -> disk.setMaxLatencyNs(random.nextInt(1, 150) * SimulatedLogCluster.MILLISECOND_NS);
             case 8 ->
                 cluster.replicas
                         .keySet()
@@ -117,7 +117,7 @@ class RandomFaultsTest {
         cluster.findLeader()
                 .ifPresent(leader -> leader.process.execute(() -> {
                     var unused = isMember
-                            ? leader.log.addMember(id, SimulatedCluster.formatAddress(id))
+                            ? leader.log.addMember(id, SimulatedLogCluster.formatAddress(id))
                             : leader.log.removeMember(id);
                 }));
     }
@@ -142,7 +142,7 @@ class RandomFaultsTest {
     }
 
     private void restartReplicas() {
-        for (SimulatedReplica replica : List.copyOf(cluster.replicas.values())) {
+        for (SimulatedLogMember replica : List.copyOf(cluster.replicas.values())) {
             if (!replica.process.isAlive() && random.nextInt(4) > 0) {
                 if (replica.fatalError != null) {
                     cluster.getDisk(replica.id).crash();
@@ -152,7 +152,7 @@ class RandomFaultsTest {
         }
     }
 
-    private void checkReadBarrier(SimulatedReplica replica) {
+    private void checkReadBarrier(SimulatedLogMember replica) {
         replica.process.execute(() -> {
             int committedCount = cluster.history.getEntryCount();
             var unused = replica.log.awaitReadBarrier().thenRun(() -> {
@@ -171,7 +171,7 @@ class RandomFaultsTest {
         cluster.replicas.forEach((id, replica) -> {
             replica.process.resume();
             cluster.getDisk(id).clearFaults();
-            cluster.getDisk(id).setMaxLatencyNs(SimulatedCluster.MILLISECOND_NS);
+            cluster.getDisk(id).setMaxLatencyNs(SimulatedLogCluster.MILLISECOND_NS);
         });
         cluster.runForMs(1);
         while (cluster.listLiveReplicas().size() < cluster.replicas.size()) {

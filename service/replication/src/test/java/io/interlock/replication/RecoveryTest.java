@@ -28,10 +28,10 @@ class RecoveryTest {
     @ParameterizedTest
     @EnumSource
     void waitsForTheOnlyGoodCopyOfACommit(BadDisk badDisk) {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         String idA = cluster.getLeader().id;
         String idB = cluster.listFollowers().getFirst().id;
-        SimulatedReplica replicaC = cluster.listFollowers().getLast();
+        SimulatedLogMember replicaC = cluster.listFollowers().getLast();
         Map<String, byte[]> oldImage = cluster.getDisk(idB).copyFiles();
         cluster.runForMs(100);
         cluster.isolateReplica(replicaC.id);
@@ -52,7 +52,7 @@ class RecoveryTest {
     @ParameterizedTest
     @EnumSource
     void repairsABadDiskUnderTheSameLeader(BadDisk badDisk) {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         String id = cluster.listFollowers().getFirst().id;
         Map<String, byte[]> oldImage = cluster.getDisk(id).copyFiles();
         cluster.runForMs(3_000);
@@ -71,16 +71,16 @@ class RecoveryTest {
 
     @Test
     void doesNotCountTheAcknowledgementsOfASuspectReplica() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         cluster.runForMs(2_000);
-        List<SimulatedReplica> followers = cluster.listFollowers();
+        List<SimulatedLogMember> followers = cluster.listFollowers();
         cluster.installDurationNs = 1_000_000_000;
         cluster.crashReplica(followers.getFirst().id);
         cluster.getDisk(followers.getLast().id).setMaxLatencyNs(60_000_000_000L);
         cluster.runForMs(20);
         int entryCount = cluster.history.getEntryCount();
 
-        SimulatedReplica suspect = cluster.startReplica(followers.getFirst().id);
+        SimulatedLogMember suspect = cluster.startReplica(followers.getFirst().id);
         cluster.runForMs(5_000);
 
         assertThat(cluster.history.getEntryCount()).isEqualTo(entryCount);
@@ -92,7 +92,7 @@ class RecoveryTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void resumesAfterASitePowerCutOnlyWithARecoveryQuorum(int replicaCount) {
-        SimulatedCluster cluster = new SimulatedCluster(1, replicaCount).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, replicaCount).startAll();
         int recoverySize = Math.min(replicaCount, 4);
         cluster.runForMs(1_500);
 
@@ -108,7 +108,7 @@ class RecoveryTest {
 
     @Test
     void neverFormsAClusterFromEmptyDisks() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3);
 
         List.of("r1", "r2", "r3").forEach(id -> startEmpty(cluster, id));
 
@@ -117,7 +117,7 @@ class RecoveryTest {
 
     @Test
     void needsAnAdministratorWhenTwoOfThreeDisksAreLost() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         cluster.runForMs(1_500);
         cluster.loadBatchSize = 0;
         cluster.runForMs(100);
@@ -140,12 +140,12 @@ class RecoveryTest {
 
     @Test
     void stopsAReplicaOfAnEarlierIncarnation() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3);
         cluster.isExpectedFailure = message -> true;
         ReplicatedLogs.forceRecovery(cluster.getDisk("r1"), 2);
         cluster.startReplica("r1");
 
-        SimulatedReplica outdated = cluster.startReplica("r2");
+        SimulatedLogMember outdated = cluster.startReplica("r2");
 
         cluster.waitUntil(() -> outdated.fatalError != null);
         assertThat(outdated.fatalError).contains("replica r1 has incarnation 2, but this log has 1");
@@ -165,7 +165,7 @@ class RecoveryTest {
 
     @Test
     void stopsOnASyncThatNeverReturns() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         cluster.isExpectedFailure = message -> true;
 
         cluster.getDisk("r1").setMaxLatencyNs(TimeUnit.HOURS.toNanos(1));
@@ -184,11 +184,11 @@ class RecoveryTest {
 
     @Test
     void refusesTheDiskOfAnotherReplica() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3);
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3);
         cluster.isExpectedFailure = message -> true;
         cluster.getDisk("r1").replaceFiles(cluster.getDisk("r2").copyFiles());
 
-        SimulatedReplica replica = cluster.startReplica("r1");
+        SimulatedLogMember replica = cluster.startReplica("r1");
 
         cluster.waitUntil(() -> replica.fatalError != null);
         assertThat(replica.fatalError).endsWith("the log belongs to replica r2, not to r1");
@@ -196,8 +196,8 @@ class RecoveryTest {
 
     @Test
     void failsPendingRequestsAndReleasesItsAddressOnStop() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
-        SimulatedReplica leader = cluster.getLeader();
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
+        SimulatedLogMember leader = cluster.getLeader();
         CompletableFuture<Void> barrier = leader.log.awaitReadBarrier();
 
         cluster.awaitSuccess(leader.log.stop());
@@ -209,17 +209,17 @@ class RecoveryTest {
 
     @Test
     void refusesToBootstrapTwice() {
-        SimulatedStorage disk = new SimulatedCluster(1, 3).getDisk("r1");
+        SimulatedStorage disk = new SimulatedLogCluster(1, 3).getDisk("r1");
 
         assertThatThrownBy(() -> ReplicatedLogs.bootstrap(disk, "r1", 1, Map.of("r1", "r1:1"), null))
                 .hasMessageContaining("already holds a log");
     }
 
     private static void assertLeaderStops(
-            BiConsumer<SimulatedReplica, SimulatedStorage> fault, String expectedMessage) {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3).startAll();
+            BiConsumer<SimulatedLogMember, SimulatedStorage> fault, String expectedMessage) {
+        SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();
         cluster.isExpectedFailure = expectedMessage::equals;
-        SimulatedReplica leader = cluster.getLeader();
+        SimulatedLogMember leader = cluster.getLeader();
 
         fault.accept(leader, cluster.getDisk(leader.id));
 
@@ -231,7 +231,7 @@ class RecoveryTest {
         cluster.awaitConvergence();
     }
 
-    private static void startEmpty(SimulatedCluster cluster, String id) {
+    private static void startEmpty(SimulatedLogCluster cluster, String id) {
         cluster.getDisk(id).replaceFiles(Map.of());
         cluster.startReplica(id);
     }

@@ -13,9 +13,9 @@ import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.simulator.ControlMessages.Accident;
 import io.interlock.protocol.simulator.ControlMessages.DeviceUpdate;
 import io.interlock.protocol.simulator.ControlMessages.GridSummary;

@@ -11,13 +11,14 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.kernel.Authorization;
 import io.interlock.core.kernel.Kernel;
-import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.protocol.http.SampleDecision;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,7 @@ class ArchitectureTest {
                                 "io.interlock.core",
                                 "io.interlock.core.format",
                                 "io.interlock.core.model",
+                                "io.interlock.core.api",
                                 "io.interlock.core.kernel..")))
                 .check(CLASSES);
     }
@@ -107,8 +109,8 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage(
                         "io.interlock.core.kernel..",
-                        "io.interlock.core.rules..",
-                        "io.interlock.core.topology..",
+                        "io.interlock.core.explain..",
+                        "io.interlock.core.prover..",
                         "io.interlock.core.state..")
                 .check(CLASSES);
     }
@@ -130,21 +132,56 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"replica", "replication", "simulator", "workload", "archive"})
-    void moduleHasNoPackageCycle(String module) {
-        slices().matching("io.interlock.(**)")
-                .should()
-                .beFreeOfCycles()
-                .check(CLASSES.that(JavaClass.Predicates.resideInAPackage("io.interlock." + module + "..")));
+    @Test
+    void packagesFormNoCycle() {
+        slices().matching("io.interlock.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test
-    void decisionCoreAndServiceLoadNothingFromTesting() {
+    void topLevelClassesHaveDistinctNames() {
+        assertThat(CLASSES.stream()
+                        .filter(JavaClass::isTopLevelClass)
+                        // The published Protobuf schema fixes the names of its generated classes.
+                        .filter(type -> type.getAllRawSuperclasses().stream()
+                                .noneMatch(base -> base.getPackageName().equals("com.google.protobuf")))
+                        .map(JavaClass::getSimpleName)
+                        .filter(name -> !name.equals("package-info")))
+                .doesNotHaveDuplicates();
+    }
+
+    /** The modules of decision/ share the prefix {@code core}, whose own classes and format levels are in the model. */
+    @Test
+    void packagesFollowTheModules() {
+        Pattern modulePattern = Pattern.compile("/([a-z]+)/([^/]+)/target/");
+        for (JavaClass type : CLASSES) {
+            Matcher module = modulePattern.matcher(
+                    type.getSource().orElseThrow().getUri().toString());
+            assertThat(module.find()).isTrue();
+            String prefix = module.group(1).equals("decision") ? "io.interlock.core." : "io.interlock.";
+            assertThat(type.getPackageName().replaceFirst("core([.]format)?$", "core.model") + ".")
+                    .startsWith(prefix + module.group(2).replace("-", "") + ".");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"client", "gateway"})
+    void moduleLoadsNoKernelProverOrPlanner(String module) {
+        noClasses()
+                .that()
+                .resideInAPackage("io.interlock." + module + "..")
+                .should()
+                .transitivelyDependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.interlock.core.kernel..", "io.interlock.core.prover..", "io.interlock.core.planning..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void decisionCoreAndServiceLoadNothingFromToolsOrTesting() {
         noClasses()
                 .that(isInModuleGroup("decision|service"))
                 .should()
-                .dependOnClassesThat(isInModuleGroup("testing"))
+                .dependOnClassesThat(isInModuleGroup("tools|testing"))
                 .check(CLASSES);
     }
 

@@ -2,7 +2,7 @@ package io.interlock.deployment;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.Deployment.Host;

@@ -1,7 +1,7 @@
 package io.interlock.deployment;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.Deployment.Host;
 import io.interlock.protocol.codec.Json;

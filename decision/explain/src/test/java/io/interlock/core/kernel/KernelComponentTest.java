@@ -1,18 +1,21 @@
 package io.interlock.core.kernel;
 
-import static io.interlock.core.kernel.rules.ReasonCode.DISCONNECTOR_IN_TRAVEL;
-import static io.interlock.core.kernel.rules.ReasonCode.DISCONNECTOR_UNDER_LOAD;
+import static io.interlock.core.api.ReasonCode.DISCONNECTOR_IN_TRAVEL;
+import static io.interlock.core.api.ReasonCode.DISCONNECTOR_UNDER_LOAD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.Category.Condition;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorkMeter;
@@ -23,17 +26,15 @@ import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.network.RetainedReadings.RetainedReading;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.rules.oracle.Scenario;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -192,7 +193,7 @@ class KernelComponentTest {
     @Test
     void limitsTheOverridesOfTwoRulesToNamedDisconnectors() {
         assertThat(ReasonCode.RULES)
-                .filteredOn(code -> code.getRule().namesDisconnectors())
+                .filteredOn(code -> Rules.getRule(code).namesDisconnectors())
                 .containsExactly(DISCONNECTOR_IN_TRAVEL, ReasonCode.BYPASS_REMOVAL);
     }
 
@@ -206,7 +207,7 @@ class KernelComponentTest {
     }
 
     private List<Obligation> listObligations(Command command) {
-        Movement movement = Movement.of(model, command);
+        SwitchMovement movement = SwitchMovement.of(model, command);
         return Category.listCategories(movement, Phase.DISPATCHED, model).stream()
                 .map(category -> new Obligation(createPermit(command), movement, category))
                 .toList();

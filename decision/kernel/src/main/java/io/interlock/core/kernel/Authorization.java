@@ -1,7 +1,7 @@
 package io.interlock.core.kernel;
 
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.network.Support;
-import io.interlock.core.kernel.rules.ReasonCode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,10 @@
 package io.interlock.core.kernel;
 
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
 import java.util.ArrayList;
@@ -26,10 +27,12 @@ record Category(
     }
 
     /** Lists the categories that can count for a permit of {@code movement} in {@code phase}, whatever the modes are. */
-    static List<Category> listCategories(Movement movement, Phase phase, GridModel model) {
+    static List<Category> listCategories(SwitchMovement movement, Phase phase, GridModel model) {
         List<Category> categories = new ArrayList<>();
         for (ReasonCode rule : ReasonCode.CHECKED_CODES) {
-            if (rule.getRule().defineViolation(movement, RuleScope.of(model)).isConstant(false)) {
+            if (Rules.getRule(rule)
+                    .defineViolation(movement, RuleScope.of(model))
+                    .isConstant(false)) {
                 continue;
             }
             for (int flags = 0; flags < (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL ? 4 : 2); flags++) {

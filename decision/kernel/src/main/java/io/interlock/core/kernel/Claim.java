@@ -2,12 +2,12 @@ package io.interlock.core.kernel;
 
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.logic.Formula;
-import io.interlock.core.kernel.logic.Movement;
 import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
-import io.interlock.core.kernel.rules.ReasonCode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +49,7 @@ public record Claim(Kind kind, ReasonCode rule, @Nullable OutstandingCommand per
     }
 
     /** For a conflict, returns whether {@code movement} voids the permit instead of being refused for it. */
-    public boolean isPreemptedBy(Movement movement) {
+    public boolean isPreemptedBy(SwitchMovement movement) {
         return movement.isOpening() && !requireNonNull(permit).isDispatched();
     }
 }

@@ -1,5 +1,6 @@
 package io.interlock.core.kernel;
 
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.ProofChecker;
 import io.interlock.core.kernel.logic.Step;
@@ -7,7 +8,6 @@ import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Support;
-import io.interlock.core.kernel.rules.ReasonCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

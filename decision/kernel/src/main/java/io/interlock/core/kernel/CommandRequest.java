@@ -1,9 +1,9 @@
 package io.interlock.core.kernel;
 
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.NetworkState;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.kernel.rules.RuleScope;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Map;

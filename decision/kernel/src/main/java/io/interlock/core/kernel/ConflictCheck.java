@@ -8,17 +8,18 @@ import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.Category.Condition;
 import io.interlock.core.kernel.Claim.Kind;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Gain;
 import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Status;
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the outstanding permits that one movement may endanger. */
 final class ConflictCheck {
     private final RuleCheck rules;
-    private final Movement movement;
+    private final SwitchMovement movement;
     private final ClaimChecker checker;
     private final PermitIndex index;
     private final Map<Exposure, Optional<IntList>> regions = new HashMap<>();
@@ -160,7 +161,7 @@ final class ConflictCheck {
         }
         Claim unmoved = obligation.createClaim(Kind.NO_CONFLICT, view);
         // A rule about several worlds is gained if it is violated with a permit for the command, and not without.
-        if (!unmoved.rule().getRule().isDefinedOnOneWorld()) {
+        if (!Rules.getRule(unmoved.rule()).isDefinedOnOneWorld()) {
             Claim passes = obligation.createClaim(Kind.NO_CONFLICT, moved);
             Claim failsAlready = unmoved.withFormula(Kind.ALREADY_VIOLATED, not(unmoved.formula()));
             return checker.isProven(passes) || checker.isProven(failsAlready) ? null : passes;

@@ -13,7 +13,7 @@ import io.interlock.core.kernel.logic.Domain;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
  *
  * @param facts the current ones, whose worlds include those of all retained readings
  */
-record ExposedRegions(Movement movement, Facts facts, ClaimChecker checker) {
+record ExposedRegions(SwitchMovement movement, Facts facts, ClaimChecker checker) {
     /** The steps for a region before and after the prover has tried to show that it is empty. */
     private static final int SHORT_STEP_LIMIT = 48;
 

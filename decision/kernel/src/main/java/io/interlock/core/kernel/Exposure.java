@@ -18,8 +18,8 @@ import static io.interlock.core.kernel.network.Feature.UNHELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
 import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.logic.View;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.SwitchKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.interlock.core.kernel;
 
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.api.ReasonCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

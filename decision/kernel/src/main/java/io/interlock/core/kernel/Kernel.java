@@ -1,14 +1,17 @@
 package io.interlock.core.kernel;
 
+import static io.interlock.core.api.ReasonCode.TAGGED;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
-import static io.interlock.core.kernel.rules.ReasonCode.TAGGED;
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.kernel.Claim.Kind;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorkMeter;
@@ -16,11 +19,9 @@ import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.OutstandingCommand;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.network.Status;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.GridModel;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -62,7 +63,7 @@ public final class Kernel {
     /** Judges a new command or a dispatch. */
     public Judgment judgeCommand(CommandRequest request, Prover prover) {
         Command command = request.command();
-        Movement movement = Movement.of(model, command);
+        SwitchMovement movement = SwitchMovement.of(model, command);
         List<OutstandingCommand> otherPermits = state.listOtherCommands(command.device(), request.permitId());
         ReasonCode deviceRefusal = checkDevice(movement, otherPermits);
         if (deviceRefusal != null) {
@@ -89,7 +90,7 @@ public final class Kernel {
 
     /** Judges a portable earth at {@code node} like closing an earthing switch there. It never authorizes anything. */
     public Judgment judgePortableEarth(int node, RuleModes modes, Prover prover) {
-        RuleCheck check = new RuleCheck(Movement.ofPortableEarth(node), new Facts(state), createChecker(prover));
+        RuleCheck check = new RuleCheck(SwitchMovement.ofPortableEarth(node), new Facts(state), createChecker(prover));
         List<Claim> violations = check.findViolations(modes, false);
         boolean isRefused = check.violatesLockedRule(violations, modes);
         List<Claim> conflicts = isRefused ? List.of() : new ConflictCheck(check, getIndex(modes)).findConflicts();
@@ -105,9 +106,10 @@ public final class Kernel {
             nodes.addAll(requireNonNull(traversal.listRegion(facts, frame, node, new Barrier(SOURCE), Long.MAX_VALUE)));
         }
         for (OutstandingCommand permit : commands) {
-            Movement movement = Movement.of(model, permit.command());
+            SwitchMovement movement = SwitchMovement.of(model, permit.command());
             if (movement.getTerminals().intStream().anyMatch(nodes::contains) && !movement.mayOpenAnOpenDevice(facts)) {
-                Formula formula = TAGGED.getRule().defineViolation(movement, new RuleScope(model, IntSet.of(), node));
+                Formula formula =
+                        Rules.getRule(TAGGED).defineViolation(movement, new RuleScope(model, IntSet.of(), node));
                 if (!createChecker(prover).isProven(new Claim(Kind.COMMAND_PASSES, TAGGED, permit, facts, formula))) {
                     return permit;
                 }
@@ -117,7 +119,7 @@ public final class Kernel {
     }
 
     /** Returns whether an override can cover {@code violation} as far as the unknown readings are concerned. */
-    public boolean isIndependentOfUnknowns(Claim violation, Movement movement, Prover prover) {
+    public boolean isIndependentOfUnknowns(Claim violation, SwitchMovement movement, Prover prover) {
         return new RuleCheck(movement, violation.facts(), createChecker(prover)).isIndependentOfUnknowns(violation);
     }
 
@@ -125,7 +127,7 @@ public final class Kernel {
         return new ClaimChecker(prover, traversal);
     }
 
-    private @Nullable ReasonCode checkDevice(Movement movement, List<OutstandingCommand> otherPermits) {
+    private @Nullable ReasonCode checkDevice(SwitchMovement movement, List<OutstandingCommand> otherPermits) {
         Reading reading = state.getReading(movement.device());
         if (!otherPermits.stream().allMatch(permit -> movement.isOpening() && permit.isDispatched())) {
             return ReasonCode.DEVICE_RESERVED;

@@ -1,21 +1,22 @@
 package io.interlock.core.kernel;
 
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.logic.Formula;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Facts.Substitution;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.DisconnectorInTravelRule;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.kernel.rules.Rules;
 import org.jspecify.annotations.Nullable;
 
 /** A rule that no later command may make an outstanding permit violate, on one kind of readings. */
 final class Obligation {
     final OutstandingCommand permit;
-    final Movement movement;
+    final SwitchMovement movement;
     final Category category;
 
     /** That of a proof that no world satisfies the formula. The {@link PermitIndex} keeps it valid. */
@@ -25,7 +26,7 @@ final class Obligation {
     /** Whether the latest search for a support failed. */
     boolean hasFailedSearch;
 
-    Obligation(OutstandingCommand permit, Movement movement, Category category) {
+    Obligation(OutstandingCommand permit, SwitchMovement movement, Category category) {
         this.permit = permit;
         this.movement = movement;
         this.category = category;
@@ -41,7 +42,7 @@ final class Obligation {
                     ? DisconnectorInTravelRule.loadsAdjacentDisconnector(movement, scope)
                     : DisconnectorInTravelRule.loadsTravelingDisconnector(movement, scope);
         }
-        return category.rule().getRule().defineEndangerment(movement, scope);
+        return Rules.getRule(category.rule()).defineEndangerment(movement, scope);
     }
 
     /** The dispatch of an ISSUED permit checks a hold in the worlds in which an unknown point is open or dead. */

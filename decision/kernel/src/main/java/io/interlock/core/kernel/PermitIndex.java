@@ -1,13 +1,14 @@
 package io.interlock.core.kernel;
 
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
-import io.interlock.core.kernel.rules.RuleMode;
-import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.kernel.rules.Rules;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -126,12 +127,12 @@ final class PermitIndex {
         }
         obligationsByDevice.remove(device);
         for (OutstandingCommand permit : state.getOutstanding(device)) {
-            Movement movement = Movement.of(state.getModel(), permit.command());
+            SwitchMovement movement = SwitchMovement.of(state.getModel(), permit.command());
             List<Obligation> obligations = obligationsByDevice.computeIfAbsent(device, unused -> new ArrayList<>());
             for (Category category : categoriesByPermitKind.computeIfAbsent(
                     List.of(movement.kind(), movement.isClose(), movement.isSupervised(), permit.phase()),
                     unused -> Category.listCategories(movement, permit.phase(), state.getModel()))) {
-                RuleMode mode = modes.getMode(category.rule(), state.getModel(), movement);
+                RuleMode mode = Rules.getMode(modes, category.rule(), state.getModel(), movement);
                 Obligation obligation = new Obligation(permit, movement, category);
                 boolean isProtected =
                         category.rule().isOpeningRule() ? mode == RuleMode.LOCKED : mode != RuleMode.DO_NOT_CHECK;

@@ -3,16 +3,17 @@ package io.interlock.core.kernel;
 import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.network.Facts.Substitution.LIVE_SENSORS_UNKNOWN;
 
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.kernel.Claim.Kind;
 import io.interlock.core.kernel.logic.Formula;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Support;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.kernel.rules.Rule;
-import io.interlock.core.kernel.rules.RuleMode;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -26,8 +27,8 @@ import java.util.Map;
  * @param facts the current ones, without a permit for {@code movement}
  * @param supports receives those of the rules that pass
  */
-record RuleCheck(Movement movement, Facts facts, ClaimChecker checker, Map<ReasonCode, Support> supports) {
-    RuleCheck(Movement movement, Facts facts, ClaimChecker checker) {
+record RuleCheck(SwitchMovement movement, Facts facts, ClaimChecker checker, Map<ReasonCode, Support> supports) {
+    RuleCheck(SwitchMovement movement, Facts facts, ClaimChecker checker) {
         this(movement, facts, checker, new EnumMap<>(ReasonCode.class));
     }
 
@@ -35,7 +36,7 @@ record RuleCheck(Movement movement, Facts facts, ClaimChecker checker, Map<Reaso
     List<Claim> findViolations(RuleModes modes, boolean synchronizes) {
         List<Claim> violations = new ArrayList<>();
         for (ReasonCode code : movement.mayOpenAnOpenDevice(facts) ? List.<ReasonCode>of() : ReasonCode.CHECKED_CODES) {
-            if (modes.getMode(code, facts.getModel(), movement) != RuleMode.DO_NOT_CHECK) {
+            if (Rules.getMode(modes, code, facts.getModel(), movement) != RuleMode.DO_NOT_CHECK) {
                 Claim claim = createClaim(
                         Kind.COMMAND_PASSES, code, synchronizes && code == ReasonCode.DISCONNECTOR_IN_TRAVEL);
                 if (supports.computeIfAbsent(code, unused -> checker.findSupport(claim)) == null) {
@@ -48,12 +49,12 @@ record RuleCheck(Movement movement, Facts facts, ClaimChecker checker, Map<Reaso
 
     boolean violatesLockedRule(List<Claim> violations, RuleModes modes) {
         return violations.stream()
-                .anyMatch(claim -> modes.getMode(claim.rule(), facts.getModel(), movement) == RuleMode.LOCKED);
+                .anyMatch(claim -> Rules.getMode(modes, claim.rule(), facts.getModel(), movement) == RuleMode.LOCKED);
     }
 
     /** An override covers an OVERRIDABLE rule that concerns no further element and depends on no unknown reading. */
     boolean isWaived(Claim violation, Map<ReasonCode, IntSet> waivers) {
-        Rule rule = violation.rule().getRule();
+        Rule rule = Rules.getRule(violation.rule());
         IntSet elements = waivers.get(violation.rule());
         if (elements == null) {
             return false;
@@ -67,7 +68,7 @@ record RuleCheck(Movement movement, Facts facts, ClaimChecker checker, Map<Reaso
 
     /** An opening rule is independent of the unknown readings by its definition. */
     boolean isIndependentOfUnknowns(Claim violation) {
-        Formula known = violation.rule().getRule().defineKnownViolation(movement, RuleScope.of(facts.getModel()));
+        Formula known = Rules.getRule(violation.rule()).defineKnownViolation(movement, RuleScope.of(facts.getModel()));
         return violation.rule().isOpeningRule()
                 || checker.isProven(violation.withFormula(Kind.INDEPENDENT_OF_UNKNOWNS, not(known)));
     }
@@ -80,7 +81,7 @@ record RuleCheck(Movement movement, Facts facts, ClaimChecker checker, Map<Reaso
     }
 
     private Claim createClaim(Kind kind, ReasonCode rule, boolean ignoresSensors) {
-        Formula formula = rule.getRule().defineViolation(movement, RuleScope.of(facts.getModel()));
+        Formula formula = Rules.getRule(rule).defineViolation(movement, RuleScope.of(facts.getModel()));
         return new Claim(
                 kind, rule, null, ignoresSensors ? facts.withSubstitution(LIVE_SENSORS_UNKNOWN) : facts, formula);
     }

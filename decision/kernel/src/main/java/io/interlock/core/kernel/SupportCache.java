@@ -1,9 +1,9 @@
 package io.interlock.core.kernel;
 
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Support;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.GridModel;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.atomic.AtomicReferenceArray;

@@ -1,8 +1,8 @@
 package io.interlock.core.planning;
 
+import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.schedule.PlanNote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

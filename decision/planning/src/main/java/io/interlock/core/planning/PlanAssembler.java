@@ -1,7 +1,7 @@
 package io.interlock.core.planning;
 
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.PlanNote;
+import io.interlock.core.api.schedule.Plan;
+import io.interlock.core.api.schedule.PlanNote;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.IntPredicate;

@@ -1,14 +1,14 @@
 package io.interlock.core.planning;
 
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.schedule.PlanNote;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.Study;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.Study;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;

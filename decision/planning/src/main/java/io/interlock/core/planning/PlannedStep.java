@@ -1,10 +1,10 @@
 package io.interlock.core.planning;
 
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.schedule.Plan;
+import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.ScheduleStep;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;

@@ -1,10 +1,10 @@
 package io.interlock.core.planning;
 
+import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.study.NodeGraph;
+import io.interlock.core.planning.study.NodeGraph;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

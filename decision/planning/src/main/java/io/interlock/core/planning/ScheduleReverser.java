@@ -1,9 +1,8 @@
 package io.interlock.core.planning;
 
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.Schedule;
-import io.interlock.core.schedule.ScheduleChecker;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.schedule.Plan;
+import io.interlock.core.api.schedule.Schedule;
 import io.interlock.core.state.InterlockState;
 import it.unimi.dsi.fastutil.ints.IntSet;
 

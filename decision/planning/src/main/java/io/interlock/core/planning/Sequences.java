@@ -1,11 +1,11 @@
 package io.interlock.core.planning;
 
+import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.Study;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.Study;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

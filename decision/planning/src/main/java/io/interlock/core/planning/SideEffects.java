@@ -1,12 +1,12 @@
 package io.interlock.core.planning;
 
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.schedule.PlanNote;
+import io.interlock.core.api.schedule.PlanNote.Kind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.schedule.PlanNote.Kind;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.Study;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.Study;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.List;

@@ -5,8 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitBasis;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Receipt;
+import io.interlock.core.api.Reference;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
@@ -15,21 +19,21 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.OperatingTimes;
+import io.interlock.core.explain.Hazards;
+import io.interlock.core.explain.ReasonClause;
+import io.interlock.core.explain.Remedies;
+import io.interlock.core.explain.Verdict;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.kernel.Authorization;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.rules.Finding;
-import io.interlock.core.rules.Hazards;
-import io.interlock.core.rules.PermitBasis;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.Reference;
-import io.interlock.core.rules.Remedies;
-import io.interlock.core.rules.Verdict;
+import io.interlock.core.prover.topology.Preview;
+import io.interlock.core.prover.topology.SectionSet;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.log.PermitRecord.Delivery;
@@ -37,10 +41,6 @@ import io.interlock.core.state.order.OrderRules;
 import io.interlock.core.state.supervision.Commissioning;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.TrackedPermit;
-import io.interlock.core.telemetry.FieldCommand;
-import io.interlock.core.telemetry.OperatingTimes;
-import io.interlock.core.topology.Preview;
-import io.interlock.core.topology.SectionSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -266,7 +266,7 @@ final class CommandDecider {
             return List.of();
         }
         Reference changed = Reference.ofSection(model, section);
-        Finding finding = Finding.of(changed.text() + " has changed since the permit was issued", changed);
+        ReasonClause finding = ReasonClause.of(changed.text() + " has changed since the permit was issued", changed);
         return List.of(checker.createReason(ReasonCode.SECTION_CHANGED, command, finding));
     }
 
@@ -307,10 +307,10 @@ final class CommandDecider {
     private PermitRecord dispatchPermit(Authorization authorization, Permit permit) {
         Command command = authorization.getRequest().command();
         StationStream stream = getStream(command);
-        long deadlineBoundMs = stream.getDeadlineErrorMs(context.logTimeMs()) + Delivery.WINDOW_MS;
+        long deadlineBoundMs = stream.getDeadlineErrorMs(context.logTimeMs()) + OperatingTimes.DELIVERY_WINDOW_MS;
         long deadlineMs = requireNonNull(stream.watermark()).stationClockMs()
                 + stream.getAgeMs(context.logTimeMs())
-                + Delivery.WINDOW_MS;
+                + OperatingTimes.DELIVERY_WINDOW_MS;
         FieldCommand fieldCommand = new FieldCommand(
                 permit.id(),
                 state.getIncarnation(),

@@ -4,13 +4,13 @@ import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Submission;
+import io.interlock.core.api.telemetry.TelemetryBatch;
+import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.prover.SearchAttempt;
+import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
-import io.interlock.core.telemetry.TelemetryBatch;
-import io.interlock.core.telemetry.TelemetryResult;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -115,7 +115,8 @@ public final class Decider {
 
     /** As {@link #decideRequest}, but emits nothing and returns null if the work exceeds what {@code attempt} allows. */
     public @Nullable Receipt tryRequest(Submission submission, SearchAttempt attempt) {
-        EntryContent.Answer answer = attempt.runCheck(state.getTopology(), () -> answerRequest(submission));
+        EntryContent.Answer answer =
+                attempt.runCheck(state.getTopology().getWorkspace(), () -> answerRequest(submission));
         return answer == null ? null : emitAnswer(answer);
     }
 

@@ -3,7 +3,7 @@ package io.interlock.core.state;
 import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Receipt;
-import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.FieldCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,13 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.View;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.topology.ComponentLabels;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.ComponentLabels;
+import io.interlock.core.prover.topology.TopologyState;
 import java.util.BitSet;
 
 /** Tells from positions and voltage sensors whether a node is live, dead or neither for certain. */

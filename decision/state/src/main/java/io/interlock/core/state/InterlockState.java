@@ -16,6 +16,7 @@ import io.interlock.core.api.PilotReport;
 import io.interlock.core.api.PointStatus;
 import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SensorOutage;
 import io.interlock.core.api.StationLink;
@@ -25,12 +26,13 @@ import io.interlock.core.api.Token;
 import io.interlock.core.api.User;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
+import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.prover.SearchHints;
+import io.interlock.core.prover.search.SearchHints;
+import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.core.state.order.OrderContext;
@@ -47,8 +49,6 @@ import io.interlock.core.state.table.TagTable;
 import io.interlock.core.state.table.TimedTable;
 import io.interlock.core.state.table.TrackedPermit;
 import io.interlock.core.state.table.Transaction;
-import io.interlock.core.telemetry.FieldCommand;
-import io.interlock.core.topology.TopologyState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -380,7 +380,7 @@ public final class InterlockState implements OrderContext {
                 pointId,
                 station,
                 getModel().isSwitch(point) && getModel().getSwitchKind(point).isLoadBreaking(),
-                PointStatus.getPublishedReading(getTopology(), point),
+                getTopology().getPublishedReading(point),
                 findLastKnownValue(point),
                 findLastMovement(point),
                 verification.verified(),
@@ -455,7 +455,7 @@ public final class InterlockState implements OrderContext {
     /** Runs the searches of {@code submission} at this version, for a {@link Decider} at a later one. It decides nothing. */
     public void searchHints(Submission submission, ArchiveLookup archive, SearchHints hints) {
         hints.recordSearches(
-                getTopology(),
+                getTopology().getWorkspace(),
                 () -> RequestRouter.answerRequest(new DecisionContext(this, archive, logTimeMs, 0), submission));
     }
 

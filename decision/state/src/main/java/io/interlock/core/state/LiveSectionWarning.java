@@ -1,9 +1,9 @@
 package io.interlock.core.state;
 
-import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.api.Reading;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;

@@ -2,14 +2,14 @@ package io.interlock.core.state;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Reason;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.User;
-import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.rules.Reason;
 import io.interlock.core.state.table.Quota;
 import java.util.List;
 

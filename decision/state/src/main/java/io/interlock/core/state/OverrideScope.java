@@ -1,9 +1,10 @@
 package io.interlock.core.state;
 
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.rules.Reason;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
@@ -21,7 +22,7 @@ final class OverrideScope {
         for (Reason reason : approvedReasons) {
             waivers.computeIfAbsent(reason.code(), unused -> new IntOpenHashSet())
                     .addAll(
-                            reason.code().getRule().namesDisconnectors()
+                            Rules.getRule(reason.code()).namesDisconnectors()
                                     ? findNamedDisconnector(model, reason)
                                     : findNamedLoadNodes(model, reason));
         }

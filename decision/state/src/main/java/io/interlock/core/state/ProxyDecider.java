@@ -1,15 +1,15 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Receipt;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
+import io.interlock.core.explain.ReasonClause;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.rules.Finding;
-import io.interlock.core.rules.Reason;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.table.ProxyTable;
@@ -74,7 +74,7 @@ final class ProxyDecider {
         if (dispatch != null && dispatch.action() == command.action()) {
             long remainingSeconds = Math.ceilDiv(dispatch.expiresAtLogTimeMs() - context.logTimeMs(), 1_000);
             if (remainingSeconds > 0) {
-                Finding finding = Finding.of("permit " + dispatch.permitId()
+                ReasonClause finding = ReasonClause.of("permit " + dispatch.permitId()
                         + " has just sent the same command, so this one counts as its retry");
                 String remedy = "wait " + remainingSeconds + " s, or use the console";
                 return List.of(
@@ -87,7 +87,7 @@ final class ProxyDecider {
         return cause == null
                 ? List.of()
                 : List.of(context.createChecker()
-                        .createReason(ReasonCode.UNDELIVERABLE, command, Finding.of(cause), "send it again"));
+                        .createReason(ReasonCode.UNDELIVERABLE, command, ReasonClause.of(cause), "send it again"));
     }
 
     private static @Nullable String findDeliveryObstacle(Request.ProxyCommand request, StationStream stream) {

@@ -2,38 +2,38 @@ package io.interlock.core.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.api.Certainty;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Tag;
+import io.interlock.core.explain.CommandEvaluator;
+import io.interlock.core.explain.Hazards;
+import io.interlock.core.explain.ReasonClause;
+import io.interlock.core.explain.RefusalText;
+import io.interlock.core.explain.Remedies;
+import io.interlock.core.explain.Verdict;
+import io.interlock.core.explain.Verdict.Preemption;
 import io.interlock.core.kernel.Authorization;
 import io.interlock.core.kernel.Claim;
 import io.interlock.core.kernel.CommandRequest;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.kernel.rules.RuleMode;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.prover.ProofCodec;
-import io.interlock.core.rules.CommandEvaluator;
-import io.interlock.core.rules.Finding;
-import io.interlock.core.rules.Hazards;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.RefusalText;
-import io.interlock.core.rules.Remedies;
-import io.interlock.core.rules.Verdict;
-import io.interlock.core.rules.Verdict.Preemption;
+import io.interlock.core.prover.search.ProofCodec;
+import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.log.EncodedProof;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.TrackedPermit;
-import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.TopologyState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -141,7 +141,9 @@ public final class SafetyChecker {
 
     EncodedProof encodeProof(Verdict.Approval approval) {
         return new EncodedProof(ProofCodec.encodeProofs(
-                model, Movement.of(model, approval.authorization().getRequest().command()), approval.proofs()));
+                model,
+                SwitchMovement.of(model, approval.authorization().getRequest().command()),
+                approval.proofs()));
     }
 
     private Verdict evaluateCommand(Command command, @Nullable String permitId, List<Reason> overriddenReasons) {
@@ -150,7 +152,7 @@ public final class SafetyChecker {
         Verdict verdict = (loggedProof == null
                         ? evaluator
                         : evaluator.withLoggedProofs(
-                                ProofCodec.decodeProofs(model, Movement.of(model, command), loggedProof.bytes())))
+                                ProofCodec.decodeProofs(model, SwitchMovement.of(model, command), loggedProof.bytes())))
                 .checkRequest(request);
         return bindToAuthorization(verdict, request);
     }
@@ -183,8 +185,8 @@ public final class SafetyChecker {
             reasons.add(createReason(ReasonCode.ADDRESS_UNVERIFIED, command, addressDefect));
         }
         for (Tag tag : tables.tags().getDeviceTags(command.device())) {
-            Finding finding =
-                    Finding.of("it has the do-not-operate tag " + tag.id()).withTag(tag.owners(), tag.note());
+            ReasonClause finding =
+                    ReasonClause.of("it has the do-not-operate tag " + tag.id()).withTag(tag.owners(), tag.note());
             reasons.add(createReason(ReasonCode.TAGGED, command, finding));
         }
         verdict.reasons().forEach(reason -> reasons.add(isOpening(command) ? addRemainingWait(reason) : reason));
@@ -218,15 +220,15 @@ public final class SafetyChecker {
     private Reason explainUnpreemptiblePermit(Command opening, Permit permit, ReasonCode rule) {
         String cause = "permit %s of %s could then %s, and cannot be preempted during the upgrade"
                 .formatted(permit.id(), permit.holder(), Hazards.getHazard(rule));
-        return Reason.of(
-                ReasonCode.PERMIT_CONFLICT,
-                Certainty.POSSIBLE,
-                formatRefusal(
+        return formatRefusal(
                         ReasonCode.PERMIT_CONFLICT,
                         opening,
-                        Finding.of(cause),
-                        Remedies.getRemedy(ReasonCode.PERMIT_CONFLICT)),
-                new Reason.Conflict(permit.id(), permit.holder(), permit.device()));
+                        ReasonClause.of(cause),
+                        Remedies.getRemedy(ReasonCode.PERMIT_CONFLICT))
+                .toReason(
+                        ReasonCode.PERMIT_CONFLICT,
+                        Certainty.POSSIBLE,
+                        new Reason.Conflict(permit.id(), permit.holder(), permit.device()));
     }
 
     private boolean isOpening(Command command) {
@@ -238,18 +240,18 @@ public final class SafetyChecker {
     }
 
     Reason createReason(ReasonCode code, Command command, String cause) {
-        return createReason(code, command, Finding.of(cause));
+        return createReason(code, command, ReasonClause.of(cause));
     }
 
-    Reason createReason(ReasonCode code, Command command, Finding finding) {
+    Reason createReason(ReasonCode code, Command command, ReasonClause finding) {
         return createReason(code, command, finding, Remedies.getRemedy(code));
     }
 
-    Reason createReason(ReasonCode code, Command command, Finding finding, String remedy) {
-        return Reason.of(code, Certainty.CERTAIN, formatRefusal(code, command, finding, remedy), null);
+    Reason createReason(ReasonCode code, Command command, ReasonClause finding, String remedy) {
+        return formatRefusal(code, command, finding, remedy).toReason(code, Certainty.CERTAIN, null);
     }
 
-    private RefusalText formatRefusal(ReasonCode code, Command command, Finding finding, String remedy) {
-        return RefusalText.of(model, Movement.of(model, command), code, finding, remedy);
+    private RefusalText formatRefusal(ReasonCode code, Command command, ReasonClause finding, String remedy) {
+        return RefusalText.of(model, SwitchMovement.of(model, command), code, finding, remedy);
     }
 }

@@ -1,11 +1,11 @@
 package io.interlock.core.state;
 
 import io.interlock.core.api.GridSettings;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.User;
 import io.interlock.core.format.SinceLevel;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.state.order.SwitchMark;
 import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;

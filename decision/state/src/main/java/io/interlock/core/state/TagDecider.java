@@ -1,6 +1,7 @@
 package io.interlock.core.state;
 
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.Reason;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
@@ -12,7 +13,6 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.rules.Reason;
 import io.interlock.core.state.table.EquipmentIndex;
 import io.interlock.core.state.table.TagTable;
 import java.util.List;

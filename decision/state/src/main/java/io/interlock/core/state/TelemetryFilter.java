@@ -1,15 +1,15 @@
 package io.interlock.core.state;
 
 import io.interlock.core.api.StationLink;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport.Watermark;
+import io.interlock.core.api.telemetry.TelemetryBatch;
+import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.StationStream.Coverage;
 import io.interlock.core.state.table.StationTable;
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.StationReport.Watermark;
-import io.interlock.core.telemetry.TelemetryBatch;
-import io.interlock.core.telemetry.TelemetryResult;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;

@@ -1,8 +1,8 @@
 package io.interlock.core.state;
 
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.state.table.StationStream;
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.StationReport.Watermark;
 
 /**
  * Finds the reports that need no log entry, because the station's other gateway has just

@@ -2,9 +2,9 @@ package io.interlock.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.supervision.Circuits;
+import io.interlock.generator.GridGenerator;
 import org.junit.jupiter.api.Test;
 
 class CircuitsTest {

@@ -9,14 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.telemetry.PointValue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -15,15 +15,15 @@ import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.kernel.rules.RuleMode;
-import io.interlock.core.kernel.rules.RuleModes;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.api.telemetry.PointValue;
 import org.junit.jupiter.api.Test;
 
 class IssuedPermitTest {

@@ -12,13 +12,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
-import io.interlock.core.kernel.network.Reading;
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Position;
-import io.interlock.core.telemetry.PointValue;
 import org.junit.jupiter.api.Test;
 
 class ModelUpdateTest {

@@ -11,11 +11,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.Decision;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.RuleOverride;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.kernel.rules.RuleMode;
-import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.api.telemetry.PointValue;
 import org.junit.jupiter.api.Test;
 
 class OverrideTest {

@@ -9,17 +9,17 @@ import io.interlock.core.api.PermitState;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleMode;
 import io.interlock.core.api.RuleOverride;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.kernel.network.OutstandingCommand;
-import io.interlock.core.kernel.rules.RuleMode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.FieldCommand;
-import io.interlock.core.telemetry.PointValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -126,13 +126,13 @@ class RandomHistoryTest {
                 settlePermit(decision, PermitState.FAILED);
                 return;
             }
-            assertThat(PhysicalGrid.findAccident(interlock, decision))
+            assertThat(FieldPositions.findAccident(interlock, decision))
                     .as("seed %d: %s", seed, decision)
                     .isNull();
             assertThat(interlock.getState().getTags()).extracting(Tag::device).doesNotContain(decision.device());
             boolean wasSpurDead = interlock.getFieldValue("a.VT") == PointValue.DEAD;
             interlock.executeInField(decision);
-            PhysicalGrid.updateSensors(interlock);
+            FieldPositions.updateSensors(interlock);
 
             if (wasSpurDead && interlock.getFieldValue("a.VT") == PointValue.LIVE) {
                 assertThat(interlock.getState().getTags())

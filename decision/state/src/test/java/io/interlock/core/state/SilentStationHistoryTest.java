@@ -11,15 +11,15 @@ import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.PointValue;
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.TelemetryBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -175,7 +175,7 @@ class SilentStationHistoryTest {
 
         private void checkOperations(Predicate<Operation> isExcusable) {
             for (int subset = 0; subset < 1 << operations.size(); subset++) {
-                BitSet positions = PhysicalGrid.findClosedSwitches(interlock);
+                BitSet positions = FieldPositions.findClosedSwitches(interlock);
                 List<Operation> remaining = new ArrayList<>();
                 for (int index = 0; index < operations.size(); index++) {
                     Operation operation = operations.get(index);
@@ -201,9 +201,9 @@ class SilentStationHistoryTest {
             BitSet after = (BitSet) positions.clone();
             after.set(getDevice(decision), decision.action() == CLOSE);
             boolean energizesHold = interlock.getState().getTags().stream()
-                    .anyMatch(hold -> !PhysicalGrid.isLive(model, positions, hold.node())
-                            && PhysicalGrid.isLive(model, after, hold.node()));
-            return energizesHold ? "energized hold" : PhysicalGrid.findAccident(model, positions, decision);
+                    .anyMatch(hold -> !FieldPositions.isLive(model, positions, hold.node())
+                            && FieldPositions.isLive(model, after, hold.node()));
+            return energizesHold ? "energized hold" : FieldPositions.findAccident(model, positions, decision);
         }
 
         private void executeRandomOperation() {
@@ -226,7 +226,7 @@ class SilentStationHistoryTest {
 
         private void moveDevice(String device, PointValue position) {
             changePoint(device, position);
-            PhysicalGrid.updateSensors(interlock, this::changePoint);
+            FieldPositions.updateSensors(interlock, this::changePoint);
         }
 
         private void changePoint(String point, PointValue value) {

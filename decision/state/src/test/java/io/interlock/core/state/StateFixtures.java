@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Rejection;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.kernel.rules.RuleMode;
-import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.rules.Reason;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -106,7 +106,7 @@ final class StateFixtures {
                         RuleMode.DO_NOT_CHECK)),
                 formatLevel);
         interlock.connectStations();
-        PhysicalGrid.updateSensors(interlock);
+        FieldPositions.updateSensors(interlock);
         return interlock;
     }
 

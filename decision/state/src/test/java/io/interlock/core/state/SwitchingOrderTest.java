@@ -15,7 +15,7 @@ import io.interlock.core.api.Role;
 import io.interlock.core.api.SwitchingOrder;
 import io.interlock.core.api.SwitchingOrder.State;
 import io.interlock.core.api.User;
-import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.api.telemetry.PointValue;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -9,9 +9,9 @@ import static io.interlock.core.state.StateFixtures.assertRefused;
 import static io.interlock.core.state.StateFixtures.assertRejected;
 
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.TagKind;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.TestNetworkBuilder;
 import org.junit.jupiter.api.Test;

@@ -7,17 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.kernel.network.Reading;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.rules.Reason;
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport.PointChange;
+import io.interlock.core.api.telemetry.TelemetryBatch;
+import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.PointValue;
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.StationReport.PointChange;
-import io.interlock.core.telemetry.TelemetryBatch;
-import io.interlock.core.telemetry.TelemetryResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

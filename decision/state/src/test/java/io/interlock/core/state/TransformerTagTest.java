@@ -7,11 +7,11 @@ import static io.interlock.core.state.StateFixtures.assertRefused;
 import static io.interlock.core.state.StateFixtures.assertRejected;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Rejection;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Position;
 import org.junit.jupiter.api.Test;
 

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
-import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.PointValue;
+import io.interlock.generator.GridGenerator;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Random;

@@ -4,9 +4,9 @@ import static io.interlock.core.model.Action.CLOSE;
 import static io.interlock.core.state.StateFixtures.assertAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.kernel.network.Reading;
-import io.interlock.core.telemetry.PointValue;
-import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

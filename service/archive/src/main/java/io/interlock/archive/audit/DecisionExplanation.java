@@ -5,9 +5,8 @@ import io.interlock.archive.History;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
-import io.interlock.core.api.PointStatus;
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.state.DecisionVerifier;
 import io.interlock.core.state.InterlockState;
@@ -65,8 +64,7 @@ public record DecisionExplanation(
         Map<String, Reading> readings = new LinkedHashMap<>();
         for (int point = 0; point < model.getPoints().size(); point++) {
             if (model.getPointStation(point) == station) {
-                readings.put(
-                        model.getPoints().getId(point), PointStatus.getPublishedReading(state.getTopology(), point));
+                readings.put(model.getPoints().getId(point), state.getTopology().getPublishedReading(point));
             }
         }
         return new Replay(

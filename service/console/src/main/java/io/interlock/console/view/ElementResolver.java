@@ -3,10 +3,10 @@ package io.interlock.console.view;
 import static java.util.stream.Collectors.joining;
 
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.schedule.Schedule;
+import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.schedule.Schedule;
-import io.interlock.core.schedule.ScheduleStep;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.SearchHit.Kind;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package io.interlock.console.view;
 
+import io.interlock.core.api.Certainty;
+import io.interlock.core.api.Color;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.SectionColor;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.Color;
-import io.interlock.core.topology.Coloring;
-import io.interlock.core.topology.ComponentLabels;
-import io.interlock.core.topology.SectionColor;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.Coloring;
+import io.interlock.core.prover.topology.ComponentLabels;
+import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.protocol.http.Energization;
 import io.interlock.protocol.http.StationSummary;
 import java.util.Arrays;

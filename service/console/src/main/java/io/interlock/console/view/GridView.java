@@ -4,19 +4,18 @@ import io.interlock.core.api.LastKnownValue;
 import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
-import io.interlock.core.api.PointStatus;
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.RuleOverride;
+import io.interlock.core.api.SectionColor;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Tag;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.prover.topology.Coloring;
+import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.supervision.Circuits;
-import io.interlock.core.topology.Coloring;
-import io.interlock.core.topology.SectionColor;
-import io.interlock.core.topology.TopologyState;
 import io.interlock.protocol.http.GridColoring;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.StationColoring;
@@ -186,7 +185,7 @@ public final class GridView {
                         tripTimesMsByDevice.get(point)));
             }
             lastKnown.computeIfAbsent(model.getPoints().getId(point), id -> lastKnownByPoint[point]);
-            readings.put(model.getPoints().getId(point), PointStatus.getPublishedReading(topology, point));
+            readings.put(model.getPoints().getId(point), topology.getPublishedReading(point));
             if (!model.isSwitch(point) && topology.isOutOfService(point)) {
                 sensorsOutOfService.add(model.getPoints().getId(point));
             }

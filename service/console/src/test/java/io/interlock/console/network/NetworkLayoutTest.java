@@ -3,9 +3,9 @@ package io.interlock.console.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.console.network.NetworkDiagram.StationPosition;
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.generator.GridGenerator;
 import org.junit.jupiter.api.Test;
 
 class NetworkLayoutTest {

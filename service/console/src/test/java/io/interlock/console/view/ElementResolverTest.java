@@ -3,11 +3,11 @@ package io.interlock.console.view;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.api.schedule.Schedule;
+import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.schedule.Schedule;
-import io.interlock.core.schedule.ScheduleStep;
+import io.interlock.generator.GridGenerator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -6,12 +6,12 @@ import static io.interlock.protocol.http.Energization.ENERGIZED;
 import static io.interlock.protocol.http.Energization.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.TestNetworkBuilder;
-import io.interlock.core.topology.Coloring;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.Coloring;
+import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.protocol.http.StationSummary;
 import java.util.Collections;
 import java.util.List;

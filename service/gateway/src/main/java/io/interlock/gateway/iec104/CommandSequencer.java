@@ -1,7 +1,7 @@
 package io.interlock.gateway.iec104;
 
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.gateway.iec104.SwitchOperation.Phase;
 import io.interlock.iec104.asdu.Asdu;
 import java.util.ArrayDeque;

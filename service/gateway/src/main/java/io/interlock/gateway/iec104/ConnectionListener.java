@@ -1,6 +1,6 @@
 package io.interlock.gateway.iec104;
 
-import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.transport.EventLoop;
 import org.jspecify.annotations.Nullable;

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.pointlist.PointList.PointAddress;

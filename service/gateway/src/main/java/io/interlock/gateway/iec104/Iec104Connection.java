@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.DriverSession;
 import io.interlock.gateway.stream.ChangeStream;

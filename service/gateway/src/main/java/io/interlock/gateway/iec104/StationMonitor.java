@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.AlarmCode;
-import io.interlock.core.telemetry.ObjectEvent;
+import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.gateway.driver.DriverSession;
 import io.interlock.gateway.stream.GatewayAlarms;
 import io.interlock.gateway.uplink.DiagnosisReporter;

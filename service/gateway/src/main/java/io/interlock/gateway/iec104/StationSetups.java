@@ -1,7 +1,7 @@
 package io.interlock.gateway.iec104;
 
 import io.interlock.core.api.Sha256;
-import io.interlock.core.telemetry.StationSetup;
+import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.iec104.pointlist.PointList;
 import io.interlock.iec104.pointlist.PointListCsv;
 import java.nio.ByteBuffer;

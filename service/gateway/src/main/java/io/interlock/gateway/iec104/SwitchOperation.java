@@ -3,9 +3,9 @@ package io.interlock.gateway.iec104;
 import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE;
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.model.Action;
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;

@@ -1,8 +1,8 @@
 package io.interlock.gateway.proxy;
 
 import io.interlock.core.api.Request;
+import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.model.Action;
-import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.gateway.iec104.CommandFrames;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.InformationObject;

@@ -1,7 +1,7 @@
 package io.interlock.gateway.proxy;
 
 import io.interlock.core.api.Request;
-import io.interlock.core.telemetry.RelayedCommand;
+import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.gateway.uplink.DiagnosisReporter;
 import io.interlock.gateway.uplink.LeaderChannel;
 import io.interlock.protocol.gateway.GatewayToReplica;

@@ -3,7 +3,7 @@ package io.interlock.gateway.proxy;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.ControlCharacters;
-import io.interlock.core.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.gateway.activation.ActivationAgent;
 import io.interlock.gateway.iec104.CommandFrames;
 import io.interlock.gateway.iec104.ConnectionListener;

@@ -3,9 +3,9 @@ package io.interlock.gateway.proxy;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.telemetry.OperatingTimes;
+import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.model.Action;
-import io.interlock.core.state.log.PermitRecord;
-import io.interlock.core.telemetry.RelayedCommand;
 import io.interlock.gateway.iec104.Iec104Station;
 import io.interlock.gateway.iec104.StationChannel;
 import io.interlock.gateway.proxy.RawAsdu.Category;
@@ -165,7 +165,7 @@ final class ScadaSession {
 
     private boolean relayRequest(RawAsdu request, long arrivalMs) {
         return relay.addRequest(
-                link, request, arrivalMs + PermitRecord.Delivery.WINDOW_MS, () -> reportIfExecute(request));
+                link, request, arrivalMs + OperatingTimes.DELIVERY_WINDOW_MS, () -> reportIfExecute(request));
     }
 
     private void reportIfExecute(RawAsdu relayed) {

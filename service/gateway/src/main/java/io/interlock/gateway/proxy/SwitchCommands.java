@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.model.Action;
-import io.interlock.core.state.log.PermitRecord;
-import io.interlock.core.telemetry.FieldCommand;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.protocol.gateway.ReplicaToGateway.ProxyResult;
 import io.interlock.transport.Cancellable;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the switch commands of one SCADA connection into requests to the leader. It sends the outstation nothing. */
 final class SwitchCommands {
     /** Exceeds the delivery window, so an execute that is confirmed negatively can no longer be sent. */
-    private static final long CONFIRMATION_TIMEOUT_NS = MILLISECONDS.toNanos(PermitRecord.Delivery.WINDOW_MS + 100);
+    private static final long CONFIRMATION_TIMEOUT_NS = MILLISECONDS.toNanos(OperatingTimes.DELIVERY_WINDOW_MS + 100);
 
     /** After this long, an execute no longer belongs to a select whose permit has ended. */
     private static final long ENDED_SELECTION_LIFETIME_NS = SECONDS.toNanos(30);
@@ -131,7 +131,7 @@ final class SwitchCommands {
                         !isSelect,
                         permitId,
                         arrival.stationEpoch(),
-                        arrival.stationClockMs() + PermitRecord.Delivery.WINDOW_MS));
+                        arrival.stationClockMs() + OperatingTimes.DELIVERY_WINDOW_MS));
         if (isSelect) {
             operation.latestSelect = new ExecutedCommands.Select(asdu, arrival.stationClockMs());
         } else {

@@ -1,8 +1,8 @@
 package io.interlock.gateway.stationlink;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.telemetry.FieldCommand;
-import io.interlock.core.telemetry.StationReport.CommandReport;
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.DriverSession;
 import io.interlock.gateway.stream.ChangeStream;

@@ -4,10 +4,10 @@ import static io.interlock.core.Ranges.checkRange;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.model.Action;
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.FieldCommand;
-import io.interlock.core.telemetry.StationReport.CommandReport;
 import io.interlock.gateway.stream.PointImage;
 import io.interlock.protocol.station.Command;
 import io.interlock.protocol.station.CommandUpdate;

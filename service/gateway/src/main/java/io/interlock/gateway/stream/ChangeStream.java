@@ -1,12 +1,12 @@
 package io.interlock.gateway.stream;
 
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
+import io.interlock.core.api.telemetry.StationReport.PointChange;
+import io.interlock.core.api.telemetry.StationReport.Snapshot;
+import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.model.Position;
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.StationReport.CommandReport;
-import io.interlock.core.telemetry.StationReport.PointChange;
-import io.interlock.core.telemetry.StationReport.Snapshot;
-import io.interlock.core.telemetry.StationReport.Watermark;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import java.util.ArrayList;
 import java.util.List;

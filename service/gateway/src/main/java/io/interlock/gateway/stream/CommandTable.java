@@ -1,7 +1,7 @@
 package io.interlock.gateway.stream;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.telemetry.StationReport.CommandReport;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.protocol.station.StationProtocol;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,9 +1,9 @@
 package io.interlock.gateway.stream;
 
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport.PointReading;
 import io.interlock.core.model.Position;
-import io.interlock.core.telemetry.PointValue;
-import io.interlock.core.telemetry.StationReport.PointReading;
 import io.interlock.protocol.gateway.ReplicaToGateway.SensorThreshold;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.interlock.gateway.stream;
 
-import io.interlock.core.telemetry.PointValue;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.protocol.station.StationProtocol;
 import io.interlock.protocol.station.SwitchState;
 

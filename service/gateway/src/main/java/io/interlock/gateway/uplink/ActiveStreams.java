@@ -1,6 +1,6 @@
 package io.interlock.gateway.uplink;
 
-import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.ClusterView;

@@ -1,6 +1,6 @@
 package io.interlock.gateway.uplink;
 
-import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

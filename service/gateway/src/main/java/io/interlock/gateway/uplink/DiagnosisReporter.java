@@ -2,7 +2,7 @@ package io.interlock.gateway.uplink;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.interlock.core.telemetry.ObjectEvent;
+import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.interlock.gateway.uplink;
 
+import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.format.FormatConverter;
-import io.interlock.core.telemetry.StationSetup;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import java.util.List;
 

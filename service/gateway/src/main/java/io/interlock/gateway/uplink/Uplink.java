@@ -3,8 +3,8 @@ package io.interlock.gateway.uplink;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.StationSetup;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.gateway.metrics.GatewayMetrics;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.GatewayAlarms;

@@ -2,8 +2,8 @@ package io.interlock.protocol.codec;
 
 import io.interlock.core.api.Observation;
 import io.interlock.core.api.PilotReport;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.rules.Reason;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import java.time.Instant;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.interlock.core.InvalidInputException;
+import io.interlock.core.api.schedule.Plan;
+import io.interlock.core.api.schedule.Remedy;
+import io.interlock.core.api.schedule.Schedule;
+import io.interlock.core.api.schedule.ScheduleStep;
+import io.interlock.core.api.schedule.SupplyPlan;
 import io.interlock.core.model.Action;
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.Remedy;
-import io.interlock.core.schedule.Schedule;
-import io.interlock.core.schedule.ScheduleStep;
-import io.interlock.core.schedule.SupplyPlan;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;

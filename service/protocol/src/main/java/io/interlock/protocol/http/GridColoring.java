@@ -1,6 +1,6 @@
 package io.interlock.protocol.http;
 
-import io.interlock.core.topology.SectionColor;
+import io.interlock.core.api.SectionColor;
 import java.util.Map;
 
 /** Colors by section id at one version: all if {@code complete}, otherwise those changed since the previous event. */

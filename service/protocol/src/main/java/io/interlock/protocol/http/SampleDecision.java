@@ -4,9 +4,9 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.model.Action;
-import io.interlock.core.rules.Reason;
 import java.util.List;
 
 /** A constant reply with a permit and a reason, with which servers and clients warm up their codecs. */

@@ -2,10 +2,10 @@ package io.interlock.protocol.http;
 
 import io.interlock.core.api.LastKnownValue;
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.SectionColor;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Tag;
-import io.interlock.core.kernel.network.Reading;
-import io.interlock.core.topology.SectionColor;
 import java.util.List;
 import java.util.Map;
 

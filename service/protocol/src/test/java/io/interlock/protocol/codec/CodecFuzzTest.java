@@ -3,8 +3,8 @@ package io.interlock.protocol.codec;
 import static io.interlock.core.testing.MutationFuzzer.fuzzDecoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.generator.GridGenerator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

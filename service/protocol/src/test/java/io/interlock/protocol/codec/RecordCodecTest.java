@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.EncodedModel;
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.generator.GridGenerator;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.interlock.core.api.schedule.Plan;
+import io.interlock.core.api.schedule.Schedule;
+import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.core.model.Action;
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.Schedule;
-import io.interlock.core.schedule.ScheduleStep;
 import io.interlock.core.testing.MutationFuzzer;
 import java.util.List;
 import net.jqwik.api.ForAll;

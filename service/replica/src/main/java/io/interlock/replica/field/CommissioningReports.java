@@ -1,12 +1,12 @@
 package io.interlock.replica.field;
 
+import io.interlock.core.api.telemetry.RelayedCommand;
+import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.supervision.Supervision;
-import io.interlock.core.telemetry.RelayedCommand;
-import io.interlock.core.telemetry.StationSetup;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.replica.sequencer.Sequencer;
 import java.util.ArrayList;

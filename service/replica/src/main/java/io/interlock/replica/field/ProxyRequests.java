@@ -7,8 +7,8 @@ import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
+import io.interlock.core.api.telemetry.OperatingTimes;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.table.ProxyTable;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
@@ -165,6 +165,6 @@ final class ProxyRequests {
 
     private void submitToSequencer(String user, Request request, Consumer<OperationResult> callback) {
         long nowMs = sequencer.getClock().getTimeMs(context.getLoop().getMonotonicTimeNs());
-        sequencer.submitRequest(new Submission(user, request), nowMs + PermitRecord.Delivery.WINDOW_MS, callback);
+        sequencer.submitRequest(new Submission(user, request), nowMs + OperatingTimes.DELIVERY_WINDOW_MS, callback);
     }
 }

@@ -1,9 +1,9 @@
 package io.interlock.replica.field;
 
 import io.interlock.core.api.StationLink;
+import io.interlock.core.api.telemetry.ObjectEvent;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.telemetry.ObjectEvent;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.sequencer.Sequencer;

@@ -3,7 +3,7 @@ package io.interlock.replica.field;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.StationLink;
-import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package io.interlock.replica.sequencer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.core.api.Submission;
-import io.interlock.core.prover.SearchAttempt;
-import io.interlock.core.prover.SearchHints;
+import io.interlock.core.prover.search.SearchAttempt;
+import io.interlock.core.prover.search.SearchHints;
 import io.interlock.core.state.InterlockState;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.workers.StateWorkers;

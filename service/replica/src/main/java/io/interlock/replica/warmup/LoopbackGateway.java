@@ -1,17 +1,17 @@
 package io.interlock.replica.warmup;
 
+import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
+import io.interlock.core.api.telemetry.StationReport.PointChange;
+import io.interlock.core.api.telemetry.StationReport.PointReading;
+import io.interlock.core.api.telemetry.StationReport.Snapshot;
+import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
-import io.interlock.core.telemetry.CommandStatus;
-import io.interlock.core.telemetry.FieldCommand;
-import io.interlock.core.telemetry.PointValue;
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.StationReport.CommandReport;
-import io.interlock.core.telemetry.StationReport.PointChange;
-import io.interlock.core.telemetry.StationReport.PointReading;
-import io.interlock.core.telemetry.StationReport.Snapshot;
-import io.interlock.core.telemetry.StationReport.Watermark;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;

@@ -1,8 +1,8 @@
 package io.interlock.replica.commit;
 
 import io.interlock.core.api.Role;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.User;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;

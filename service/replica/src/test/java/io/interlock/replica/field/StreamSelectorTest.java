@@ -2,7 +2,7 @@ package io.interlock.replica.field;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
 import java.util.ArrayList;

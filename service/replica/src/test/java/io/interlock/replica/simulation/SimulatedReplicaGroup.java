@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Role;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
 import io.interlock.core.format.FormatLevel;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;

@@ -2,9 +2,9 @@ package io.interlock.replica.workers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.state.ArchiveLookup;
 import io.interlock.core.state.Decider;

@@ -1,6 +1,6 @@
 package io.interlock.server.process;
 
-import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.codec.ModelCodec;

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.interlock.core.api.Role;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.log.EntryContent;

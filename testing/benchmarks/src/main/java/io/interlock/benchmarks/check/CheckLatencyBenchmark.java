@@ -1,14 +1,14 @@
 package io.interlock.benchmarks.check;
 
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.explain.CommandEvaluator;
+import io.interlock.core.explain.ReadingAges;
+import io.interlock.core.explain.Verdict;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.rules.CommandEvaluator;
-import io.interlock.core.rules.ReadingAges;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.Verdict;
-import io.interlock.core.topology.Coloring;
+import io.interlock.core.prover.topology.Coloring;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.interlock.benchmarks.check;
 
-import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Random;

@@ -1,19 +1,19 @@
 package io.interlock.benchmarks.check;
 
-import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.api.Reading;
+import io.interlock.core.explain.CommandEvaluator;
+import io.interlock.core.explain.Verdict;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
-import io.interlock.core.prover.ProofCodec;
-import io.interlock.core.rules.CommandEvaluator;
-import io.interlock.core.rules.Verdict;
-import io.interlock.core.topology.ComponentLabels;
-import io.interlock.core.topology.SectionSet;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.search.ProofCodec;
+import io.interlock.core.prover.topology.ComponentLabels;
+import io.interlock.core.prover.topology.SectionSet;
+import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.codec.ModelFiles;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -60,7 +60,7 @@ public final class Grids {
                     evaluator.explainApproval(verdict.approval()),
                     ProofCodec.encodeProofs(
                             model,
-                            Movement.of(model, command),
+                            SwitchMovement.of(model, command),
                             verdict.approval().proofs()),
                     permitId == null ? evaluator.findAffectedSections(command) : SectionSet.EMPTY);
         }

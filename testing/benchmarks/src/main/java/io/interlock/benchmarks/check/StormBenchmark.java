@@ -1,14 +1,14 @@
 package io.interlock.benchmarks.check;
 
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.explain.CommandEvaluator;
+import io.interlock.core.explain.ReadingAges;
+import io.interlock.core.explain.Verdict;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.rules.CommandEvaluator;
-import io.interlock.core.rules.ReadingAges;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.Verdict;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Locale;
@@ -125,7 +125,7 @@ public final class StormBenchmark implements Runnable {
             }
             if (permitId != null) {
                 dispatchCount++;
-            } else if (Movement.of(model, command).isOpening()) {
+            } else if (SwitchMovement.of(model, command).isOpening()) {
                 openingCount++;
                 blockedOpeningCount +=
                         reasons.stream().anyMatch(reason -> reason.code() == ReasonCode.PERMIT_CONFLICT) ? 1 : 0;

@@ -1,17 +1,17 @@
 package io.interlock.benchmarks.check;
 
+import io.interlock.core.api.Reading;
+import io.interlock.core.explain.Verdict;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Hold;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
-import io.interlock.core.rules.Verdict;
-import io.interlock.core.topology.TopologyState;
-import io.interlock.storm.Storm;
+import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.generator.storm.Storm;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

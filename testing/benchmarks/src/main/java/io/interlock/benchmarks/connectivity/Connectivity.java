@@ -1,7 +1,7 @@
 package io.interlock.benchmarks.connectivity;
 
-import io.interlock.core.kernel.network.Reading;
-import io.interlock.core.topology.Certainty;
+import io.interlock.core.api.Certainty;
+import io.interlock.core.api.Reading;
 
 /** The operation that dominates a check, for comparing designs. */
 interface Connectivity {

@@ -1,6 +1,6 @@
 package io.interlock.benchmarks.connectivity;
 
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyState;
 
 /** The compared designs; see journal/connectivity.md. */
 public enum ConnectivityDesign {

@@ -1,10 +1,10 @@
 package io.interlock.benchmarks.connectivity;
 
-import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.api.Certainty;
+import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyState;
 import java.util.function.Function;
 
 /** Three-valued connectivity from two two-valued graphs: the certain and the possible one. */

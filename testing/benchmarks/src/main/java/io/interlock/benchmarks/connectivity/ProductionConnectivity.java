@@ -1,15 +1,15 @@
 package io.interlock.benchmarks.connectivity;
 
+import io.interlock.core.api.Certainty;
+import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyState;
 
 /** The production search, through the same calls as a check. */
 record ProductionConnectivity(TopologyState state) implements Connectivity {

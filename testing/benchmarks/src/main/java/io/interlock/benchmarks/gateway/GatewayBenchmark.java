@@ -1,10 +1,10 @@
 package io.interlock.benchmarks.gateway;
 
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.CertificateIssuer;
 import io.interlock.gateway.GatewayConfiguration;
 import io.interlock.gateway.GatewayProcess;
+import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.protocol.gateway.ReplicaToGateway.Catalog;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;

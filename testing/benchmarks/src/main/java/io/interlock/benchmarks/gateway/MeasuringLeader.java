@@ -3,15 +3,15 @@ package io.interlock.benchmarks.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.state.ArchiveLookup;
 import io.interlock.core.state.Decider;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.TelemetryBatch;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
 import io.interlock.protocol.gateway.GatewayToReplica;

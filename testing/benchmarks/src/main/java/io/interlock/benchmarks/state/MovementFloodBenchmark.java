@@ -1,8 +1,11 @@
 package io.interlock.benchmarks.state;
 
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationSetup;
+import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.format.FormatLevel;
-import io.interlock.core.generator.GridGenerator;
-import io.interlock.core.kernel.rules.RuleModes;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
@@ -12,10 +15,7 @@ import io.interlock.core.state.GridScanner;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.telemetry.PointValue;
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.StationSetup;
-import io.interlock.core.telemetry.TelemetryBatch;
+import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.ModelCodec;
 import it.unimi.dsi.fastutil.ints.IntList;

@@ -1,18 +1,18 @@
 package io.interlock.benchmarks.trace;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Hold;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelBuilder;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SwitchKind;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.codec.ModelFiles;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package io.interlock.benchmarks.trace;
 
 import io.interlock.benchmarks.check.Grids;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.explain.CommandEvaluator;
+import io.interlock.core.explain.Verdict;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.rules.RuleModes;
-import io.interlock.core.rules.CommandEvaluator;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.Verdict;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.management.ManagementFactory;

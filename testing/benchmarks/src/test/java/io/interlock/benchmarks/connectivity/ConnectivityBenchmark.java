@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.benchmarks.check.Grids;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyState;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;

@@ -1,11 +1,11 @@
 package io.interlock.benchmarks.planning;
 
 import io.interlock.benchmarks.check.Grids;
+import io.interlock.core.api.schedule.Plan;
+import io.interlock.core.api.schedule.PlanRequest;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.planning.testing.OutageTrial;
 import io.interlock.core.planning.testing.SimulatedGrid;
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.PlanRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.interlock.benchmarks.planning;
 
 import io.interlock.benchmarks.check.Grids;
+import io.interlock.core.api.schedule.SupplyPlan;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.planning.testing.RestorationTrial;
-import io.interlock.core.schedule.SupplyPlan;
 import java.util.Arrays;
 
 /**

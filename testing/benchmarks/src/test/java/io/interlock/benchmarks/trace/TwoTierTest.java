@@ -3,14 +3,14 @@ package io.interlock.benchmarks.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.benchmarks.check.Grids;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.explain.CommandEvaluator;
+import io.interlock.core.explain.Verdict;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.rules.RuleModes;
-import io.interlock.core.prover.SearchAttempt;
-import io.interlock.core.prover.SearchHints;
-import io.interlock.core.rules.CommandEvaluator;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.rules.Verdict;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.search.SearchAttempt;
+import io.interlock.core.prover.search.SearchHints;
+import io.interlock.core.prover.topology.TopologyState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -38,12 +38,13 @@ class TwoTierTest {
                     laggingChanges.remove().action().accept(worker);
                 }
             } else if (event instanceof Trace.Request request
-                    && SearchAttempt.FIRST.runCheck(leader, () -> decideRequest(leader, request)) == null) {
+                    && SearchAttempt.FIRST.runCheck(leader.getWorkspace(), () -> decideRequest(leader, request))
+                            == null) {
                 hardCount++;
                 SearchHints hints = new SearchHints();
-                hints.recordSearches(worker, () -> decideRequest(worker, request));
-                Verdict verdict =
-                        SearchAttempt.withHints(hints, false).runCheck(leader, () -> decideRequest(leader, request));
+                hints.recordSearches(worker.getWorkspace(), () -> decideRequest(worker, request));
+                Verdict verdict = SearchAttempt.withHints(hints, false)
+                        .runCheck(leader.getWorkspace(), () -> decideRequest(leader, request));
                 if (verdict != null) {
                     validatedCount++;
                     assertAgreement(request.command(), verdict, decideRequest(reference, request));

@@ -1,7 +1,7 @@
 package io.interlock.faultharness.checker;
 
-import io.interlock.faultharness.recording.Exchange;
-import io.interlock.faultharness.recording.Observation.HealedFault;
+import io.interlock.faultharness.recording.RecordedExchange;
+import io.interlock.faultharness.recording.RecordedObservation.HealedFault;
 import io.interlock.faultharness.recording.ScadaCommand;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -67,7 +67,7 @@ record AnswerTimeCheck(ClientHistory clients, Report report) {
         Stream<TimedRequest> httpRequests = clients
                 .listExchanges("POST", "/v1/commands|/v1/permits/.*/dispatch")
                 .stream()
-                .collect(Collectors.groupingBy(Exchange::formatRequestKey))
+                .collect(Collectors.groupingBy(RecordedExchange::formatRequestKey))
                 .values()
                 .stream()
                 .map(AnswerTimeCheck::mergeAttempts);
@@ -84,12 +84,12 @@ record AnswerTimeCheck(ClientHistory clients, Report report) {
                 .toList();
     }
 
-    private static TimedRequest mergeAttempts(List<Exchange> attempts) {
-        Exchange first = attempts.stream()
-                .min(Comparator.comparingLong(Exchange::sendNs))
+    private static TimedRequest mergeAttempts(List<RecordedExchange> attempts) {
+        RecordedExchange first = attempts.stream()
+                .min(Comparator.comparingLong(RecordedExchange::sendNs))
                 .orElseThrow();
         double latencyMs = attempts.stream()
-                .filter(Exchange::hasFinalReply)
+                .filter(RecordedExchange::hasFinalReply)
                 .mapToDouble(attempt -> (attempt.receiveNs() - first.sendNs()) / 1e6)
                 .min()
                 .orElse(Double.POSITIVE_INFINITY);
@@ -97,6 +97,6 @@ record AnswerTimeCheck(ClientHistory clients, Report report) {
                 first.formatRequestKey(),
                 first.sendNs(),
                 latencyMs,
-                first.replica().equals(Exchange.ANY_REPLICA));
+                first.replica().equals(RecordedExchange.ANY_REPLICA));
     }
 }

@@ -1,8 +1,8 @@
 package io.interlock.faultharness.checker;
 
 import io.interlock.faultharness.grid.Grid;
-import io.interlock.faultharness.recording.Exchange;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedExchange;
+import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,10 +22,11 @@ record AvailabilityCheck(RunHistory run, Report report) {
     private static final int PRINTED_GAP_COUNT = 5;
 
     void checkAvailability() {
-        for (Observation.ProcessFailure failure : run.clients().listObservations(Observation.ProcessFailure.class)) {
+        for (RecordedObservation.ProcessFailure failure :
+                run.clients().listObservations(RecordedObservation.ProcessFailure.class)) {
             report.addCase(Promise.NO_CRASH, false, failure::description);
         }
-        List<Exchange> exchanges = run.clients().listObservations(Exchange.class);
+        List<RecordedExchange> exchanges = run.clients().listObservations(RecordedExchange.class);
         exchanges.forEach(exchange -> report.addCase(
                 Promise.NO_CRASH, exchange.status() < 500 || exchange.status() == 503, exchange::toString));
         report.addNote("Duration: %.0f s".formatted((run.clients().getEndNs() - run.startNs()) / 1e9));
@@ -42,11 +43,11 @@ record AvailabilityCheck(RunHistory run, Report report) {
     }
 
     private void checkProgress() {
-        List<Decision> decisions = run.clients().getTimedDecisions().stream()
+        List<RecordedDecision> decisions = run.clients().getTimedDecisions().stream()
                 .map(TimedDecision::decision)
                 .toList();
         List<FieldHistory.Movement> movements = run.field().listMovements();
-        addCounts("Decisions", decisions.stream().map(Decision::outcome));
+        addCounts("Decisions", decisions.stream().map(RecordedDecision::outcome));
         addCounts(
                 "Reasons",
                 decisions.stream()
@@ -70,11 +71,12 @@ record AvailabilityCheck(RunHistory run, Report report) {
 
     private void checkRecovery(List<TimedDecision> permits) {
         int silentStationCount = run.storm() == null ? 0 : run.storm().silentStationCount();
-        List<Exchange> freshStatuses = run.clients().listExchanges("GET", "/v1/status").stream()
+        List<RecordedExchange> freshStatuses = run.clients().listExchanges("GET", "/v1/status").stream()
                 .filter(status -> status.reportsHealthyReplica(silentStationCount))
                 .toList();
         List<Double> durations = new ArrayList<>();
-        for (Observation.HealedFault fault : run.clients().listObservations(Observation.HealedFault.class)) {
+        for (RecordedObservation.HealedFault fault :
+                run.clients().listObservations(RecordedObservation.HealedFault.class)) {
             double permitSeconds = computeDelaySeconds(
                     fault,
                     permits.stream()
@@ -84,7 +86,7 @@ record AvailabilityCheck(RunHistory run, Report report) {
                     fault,
                     freshStatuses.stream()
                             .filter(exchange -> exchange.sendNs() > fault.healedNs())
-                            .map(Exchange::receiveNs));
+                            .map(RecordedExchange::receiveNs));
             double otherFreshSeconds = Math.min(freshSeconds, computeOtherFreshSeconds(fault, silentStationCount));
             durations.add(Math.max(permitSeconds, otherFreshSeconds));
             report.addCase(
@@ -102,7 +104,7 @@ record AvailabilityCheck(RunHistory run, Report report) {
     }
 
     /** Returns when a replica was ready, and all stations were fresh except those that a slow interrogation keeps stale. */
-    private double computeOtherFreshSeconds(Observation.HealedFault fault, int silentStationCount) {
+    private double computeOtherFreshSeconds(RecordedObservation.HealedFault fault, int silentStationCount) {
         Set<String> slowStations = run.field().getSlowInterrogationStations();
         if (slowStations.isEmpty()) {
             return Double.POSITIVE_INFINITY;
@@ -113,19 +115,19 @@ record AvailabilityCheck(RunHistory run, Report report) {
                         run.clients().listExchanges("GET", "/v1/status").stream()
                                 .filter(status -> status.sendNs() > fault.healedNs()
                                         && status.reportsHealthyReplica(silentStationCount + slowStations.size()))
-                                .map(Exchange::receiveNs)),
+                                .map(RecordedExchange::receiveNs)),
                 computeDelaySeconds(
                         fault,
-                        run.clients().listObservations(Observation.LinkSample.class).stream()
+                        run.clients().listObservations(RecordedObservation.LinkSample.class).stream()
                                 .filter(sample -> sample.sendNs() > fault.healedNs()
                                         && sample.staleStations().stream()
                                                         .filter(station -> !slowStations.contains(station))
                                                         .count()
                                                 <= silentStationCount)
-                                .map(Observation.LinkSample::receiveNs)));
+                                .map(RecordedObservation.LinkSample::receiveNs)));
     }
 
-    private static double computeDelaySeconds(Observation.HealedFault fault, Stream<Long> timesNs) {
+    private static double computeDelaySeconds(RecordedObservation.HealedFault fault, Stream<Long> timesNs) {
         return timesNs.mapToDouble(timeNs -> (timeNs - fault.healedNs()) / 1e9)
                 .min()
                 .orElse(Double.POSITIVE_INFINITY);

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.NullNode;
 import io.interlock.faultharness.grid.Grid;
-import io.interlock.faultharness.recording.Exchange;
 import io.interlock.faultharness.recording.JsonFiles;
-import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.RecordDirectory;
+import io.interlock.faultharness.recording.RecordedExchange;
+import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.ScadaCommand;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,47 +24,47 @@ import java.util.stream.Collectors;
 /** Everything that the clients sent and received, and the decisions that the replicas hold at the end. */
 final class ClientHistory {
     /** An exchange whose reply is {@code decision}. */
-    record Answer(Exchange exchange, Decision decision) {}
+    record Answer(RecordedExchange exchange, RecordedDecision decision) {}
 
-    private final List<Observation> observations = new ArrayList<>();
+    private final List<RecordedObservation> observations = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
-    private final Map<String, Map<String, Decision>> exports = new TreeMap<>();
+    private final Map<String, Map<String, RecordedDecision>> exports = new TreeMap<>();
     private final Map<String, Long> firstSendTimesNs = new HashMap<>();
-    private final Map<Decision, Long> firstReplyTimesNs = new HashMap<>();
+    private final Map<RecordedDecision, Long> firstReplyTimesNs = new HashMap<>();
     private final Map<String, ScadaCommand> scadaCommands = new HashMap<>();
-    private final List<Decision> decisions;
+    private final List<RecordedDecision> decisions;
     private final List<TimedDecision> timedDecisions;
     private long endNs = Long.MIN_VALUE;
 
     ClientHistory(RecordDirectory directory, Grid grid) {
         directory.readObservations(observation -> observations.add(
-                observation instanceof Exchange exchange ? indexExchange(exchange, grid) : observation));
-        Set<Decision> distinctDecisions = new HashSet<>(firstReplyTimesNs.keySet());
+                observation instanceof RecordedExchange exchange ? indexExchange(exchange, grid) : observation));
+        Set<RecordedDecision> distinctDecisions = new HashSet<>(firstReplyTimesNs.keySet());
         for (Path file : RecordDirectory.listJsonLinesFiles(directory.getExportDirectory())) {
-            Map<String, Decision> export = new HashMap<>();
+            Map<String, RecordedDecision> export = new HashMap<>();
             JsonFiles.readLines(file, line -> {
-                Decision decision = Decision.parseJson(line, grid);
+                RecordedDecision decision = RecordedDecision.parseJson(line, grid);
                 export.put(decision.id(), decision);
                 distinctDecisions.add(decision);
             });
             exports.put(file.getFileName().toString(), export);
         }
         decisions = distinctDecisions.stream()
-                .sorted(Comparator.comparingLong(Decision::version))
+                .sorted(Comparator.comparingLong(RecordedDecision::version))
                 .toList();
         indexScadaCommands();
         timedDecisions = computeTimeBounds();
     }
 
     /** Returns {@code exchange}, without the bulky reply if that is a decision. */
-    private Exchange indexExchange(Exchange exchange, Grid grid) {
+    private RecordedExchange indexExchange(RecordedExchange exchange, Grid grid) {
         endNs = Math.max(endNs, exchange.receiveNs());
         firstSendTimesNs.merge(exchange.formatRequestKey(), exchange.sendNs(), Math::min);
         if (!exchange.hasSucceeded() || !exchange.reply().has("outcome")) {
             return exchange;
         }
-        Answer answer =
-                new Answer(exchange.withReply(NullNode.getInstance()), Decision.parseJson(exchange.reply(), grid));
+        Answer answer = new Answer(
+                exchange.withReply(NullNode.getInstance()), RecordedDecision.parseJson(exchange.reply(), grid));
         answers.add(answer);
         firstReplyTimesNs.merge(answer.decision(), exchange.receiveNs(), Math::min);
         return answer.exchange();
@@ -76,19 +76,19 @@ final class ClientHistory {
             firstSendTimesNs.put(command.formatRequestKey(), command.sendNs());
             endNs = Math.max(endNs, command.receiveNs());
         }
-        for (Decision decision : decisions) {
+        for (RecordedDecision decision : decisions) {
             findScadaCommand(decision)
                     .filter(ScadaCommand::hasPositiveConfirmation)
                     .ifPresent(command -> firstReplyTimesNs.put(decision, command.receiveNs()));
         }
     }
 
-    Optional<ScadaCommand> findScadaCommand(Decision decision) {
+    Optional<ScadaCommand> findScadaCommand(RecordedDecision decision) {
         return Optional.ofNullable(scadaCommands.get(decision.requestKey()));
     }
 
     private List<TimedDecision> computeTimeBounds() {
-        List<Decision> requested = decisions.stream()
+        List<RecordedDecision> requested = decisions.stream()
                 .filter(decision -> firstSendTimesNs.containsKey(decision.requestKey()))
                 .toList();
         long[] latestTimesNs = new long[requested.size()];
@@ -99,26 +99,27 @@ final class ClientHistory {
         }
         List<TimedDecision> timed = new ArrayList<>();
         long earliestNs = Long.MIN_VALUE;
-        for (Decision decision : requested) {
+        for (RecordedDecision decision : requested) {
             earliestNs = Math.max(earliestNs, requireNonNull(firstSendTimesNs.get(decision.requestKey())));
             timed.add(new TimedDecision(decision, earliestNs, latestTimesNs[timed.size()]));
         }
         return timed;
     }
 
-    <T extends Observation> List<T> listObservations(Class<T> type) {
+    <T extends RecordedObservation> List<T> listObservations(Class<T> type) {
         return observations.stream().filter(type::isInstance).map(type::cast).toList();
     }
 
-    List<Exchange> listExchanges(String method, String pathPattern) {
-        return listObservations(Exchange.class).stream()
+    List<RecordedExchange> listExchanges(String method, String pathPattern) {
+        return listObservations(RecordedExchange.class).stream()
                 .filter(exchange -> exchange.matchesRoute(method, pathPattern))
                 .toList();
     }
 
     /** Returns the exchanges of a route, by the id in their path. */
-    Map<String, List<Exchange>> groupExchangesById(String method, String pathPattern) {
-        return listExchanges(method, pathPattern).stream().collect(Collectors.groupingBy(Exchange::parseResourceId));
+    Map<String, List<RecordedExchange>> groupExchangesById(String method, String pathPattern) {
+        return listExchanges(method, pathPattern).stream()
+                .collect(Collectors.groupingBy(RecordedExchange::parseResourceId));
     }
 
     List<Answer> getAnswers() {
@@ -126,12 +127,12 @@ final class ClientHistory {
     }
 
     /** Returns the decisions by id of each export file. */
-    Map<String, Map<String, Decision>> getExports() {
+    Map<String, Map<String, RecordedDecision>> getExports() {
         return exports;
     }
 
     /** Returns every decision in version order, those of other clients included. */
-    List<Decision> getDecisions() {
+    List<RecordedDecision> getDecisions() {
         return decisions;
     }
 

@@ -65,7 +65,7 @@ record ExecutionCheck(RunHistory run, Report report) {
 
     /** IEC 104 carries no permit id, so there any dispatch of the same command matches. */
     private boolean explainsMovement(TimedDecision dispatch, FieldHistory.Movement movement) {
-        Decision decision = dispatch.decision();
+        RecordedDecision decision = dispatch.decision();
         boolean isIec104 = movement.operationId().startsWith(IEC_104_ID_PREFIX);
         long sendDeadlineNs = dispatch.latestNs() + MAX_DELIVERY_NS;
         long stationDelayNs = mayHaveWaitedInStation(movement, sendDeadlineNs)

@@ -1,6 +1,6 @@
 package io.interlock.faultharness.checker;
 
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -11,17 +11,17 @@ import java.util.concurrent.TimeUnit;
 
 /** The echoes and interrogation replies of each station, which are the only proofs that its readings are recent. */
 final class FreshnessProofs {
-    private final List<Observation.TelemetryDelay> delays;
+    private final List<RecordedObservation.TelemetryDelay> delays;
     /** For each station, maps the time that an echo proves to the earliest time at which a replica could have it. */
     private final Map<String, NavigableMap<Long, Long>> arrivalTimesNs = new HashMap<>();
 
-    FreshnessProofs(List<Observation.TelemetryDelay> delays) {
+    FreshnessProofs(List<RecordedObservation.TelemetryDelay> delays) {
         this.delays = delays;
     }
 
     void addEcho(String station, long provenNs, long sendNs) {
         long arrivalNs = sendNs;
-        for (Observation.TelemetryDelay delay : delays) {
+        for (RecordedObservation.TelemetryDelay delay : delays) {
             if (delay.startNs() <= provenNs
                     && provenNs < delay.endNs()
                     && (delay.station() == null || delay.station().equals(station))) {

@@ -1,7 +1,7 @@
 package io.interlock.faultharness.checker;
 
-import io.interlock.faultharness.recording.Exchange;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedExchange;
+import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -12,12 +12,12 @@ record LogCheck(ClientHistory clients, Report report) {
         checkDurability();
         checkOrder();
         checkIdempotency();
-        for (Observation.Audit audit : clients.listObservations(Observation.Audit.class)) {
+        for (RecordedObservation.Audit audit : clients.listObservations(RecordedObservation.Audit.class)) {
             report.addCase(Promise.AUDIT, audit.exitCode() == 0, audit::toString);
         }
         clients.listExchanges("GET", "/v1/status").stream()
                 .collect(Collectors.toMap(
-                        Exchange::replica,
+                        RecordedExchange::replica,
                         exchange -> exchange.reply()
                                 .path("verificationMismatchCount")
                                 .asLong(),
@@ -30,7 +30,7 @@ record LogCheck(ClientHistory clients, Report report) {
         report.addCase(
                 Promise.DURABLE_DECISIONS, !clients.getExports().isEmpty(), () -> "no replica exported its decisions");
         for (TimedDecision timed : clients.getTimedDecisions()) {
-            Decision decision = timed.decision();
+            RecordedDecision decision = timed.decision();
             clients.getExports()
                     .forEach((file, export) -> report.addCase(
                             Promise.DURABLE_DECISIONS,
@@ -40,7 +40,7 @@ record LogCheck(ClientHistory clients, Report report) {
                                     + file));
         }
         // The workload reads only decisions that it has received.
-        for (Exchange read : clients.listExchanges("GET", "/v1/decisions/.*")) {
+        for (RecordedExchange read : clients.listExchanges("GET", "/v1/decisions/.*")) {
             report.addCase(
                     Promise.DURABLE_DECISIONS,
                     read.status() != 404,
@@ -64,15 +64,15 @@ record LogCheck(ClientHistory clients, Report report) {
 
     private void checkIdempotency() {
         clients.getDecisions().stream()
-                .collect(Collectors.groupingBy(Decision::requestKey))
+                .collect(Collectors.groupingBy(RecordedDecision::requestKey))
                 .forEach((key, decisions) -> report.addCase(
                         Promise.IDEMPOTENT_REQUESTS,
                         decisions.size() == 1,
                         () -> "request " + key + " has the decisions " + decisions));
         for (ClientHistory.Answer answer : clients.getAnswers()) {
-            Exchange exchange = answer.exchange();
+            RecordedExchange exchange = answer.exchange();
             if (exchange.matchesRoute("POST", "/v1/commands")) {
-                Decision decision = answer.decision();
+                RecordedDecision decision = answer.decision();
                 report.addCase(
                         Promise.IDEMPOTENT_REQUESTS,
                         decision.requestKey().equals(exchange.formatRequestKey())

@@ -22,7 +22,7 @@ record OpeningCheck(RunHistory run, Report report) {
         Set<String> preemptedPermitIds = new HashSet<>();
         long lastOpeningVersion = -1;
         for (TimedDecision timed : run.clients().getTimedDecisions()) {
-            Decision decision = timed.decision();
+            RecordedDecision decision = timed.decision();
             checkPreemption(decision, lastOpeningVersion, preemptedPermitIds);
             if (decision.isLoadBreakingOpening()) {
                 checkUnknownReadings(timed);
@@ -34,7 +34,7 @@ record OpeningCheck(RunHistory run, Report report) {
 
     /** Unknown readings may refuse an opening only through a conflict with a permit that was already dispatched. */
     private void checkUnknownReadings(TimedDecision timed) {
-        Decision decision = timed.decision();
+        RecordedDecision decision = timed.decision();
         if (!decision.uncertainReasonCodes().isEmpty()
                 || run.proofs().isStale(decision.device().station(), timed)) {
             boolean hasDispatchedConflict = decision.blockingPermitIds().stream()
@@ -63,7 +63,7 @@ record OpeningCheck(RunHistory run, Report report) {
     }
 
     /** Only an opening that was accepted after a permit can preempt it, and the permit then stays void. */
-    private void checkPreemption(Decision decision, long lastOpeningVersion, Set<String> preemptedPermitIds) {
+    private void checkPreemption(RecordedDecision decision, long lastOpeningVersion, Set<String> preemptedPermitIds) {
         PermitHistory permit = run.permits().get(decision.permitId());
         if (preemptedPermitIds.contains(decision.permitId())) {
             report.addCase(Promise.PREEMPTION, !decision.isAccepted(), () -> decision + " used a preempted permit");
@@ -76,7 +76,7 @@ record OpeningCheck(RunHistory run, Report report) {
         }
     }
 
-    private Optional<TimedDecision> findEarlierDispatch(String permitId, Decision opening) {
+    private Optional<TimedDecision> findEarlierDispatch(String permitId, RecordedDecision opening) {
         return Stream.ofNullable(run.permits().get(permitId))
                 .flatMap(permit -> permit.dispatches().stream())
                 .filter(dispatch -> dispatch.decision().version() < opening.version())
@@ -84,7 +84,7 @@ record OpeningCheck(RunHistory run, Report report) {
     }
 
     /** Only the station link carries a permit id, so a command that the field knows by none may have used IEC 104. */
-    double computeWindowSeconds(Decision dispatch) {
+    double computeWindowSeconds(RecordedDecision dispatch) {
         double deliverySeconds = ExecutionCheck.MAX_DELIVERY_NS / 1e9
                 + (run.field().hasAccepted(dispatch.permitId()) ? 0 : IEC_104_DELAY_SECONDS);
         double operatingSeconds = dispatch.device().kind() == Grid.Kind.BREAKER

@@ -48,7 +48,7 @@ final class OpeningHazardCheck {
 
     /** These rules refuse an opening only on known readings, so only stations that were evidently fresh count. */
     private void checkKnownReadings(TimedDecision opening) {
-        Decision decision = opening.decision();
+        RecordedDecision decision = opening.decision();
         Predicate<String> isFresh = run.service().findFreshStations(opening);
         long startNs = opening.earliestNs() - FieldHistory.MAX_READING_AGE_NS;
         World world = run.tags()
@@ -86,7 +86,7 @@ final class OpeningHazardCheck {
 
     /** A value that has not changed since the dispatch is current, retained or unknown, and so part of some world. */
     private void checkRetainedReadings(TimedDecision opening, TimedDecision dispatch) {
-        Decision decision = opening.decision();
+        RecordedDecision decision = opening.decision();
         long startNs = dispatch.earliestNs() - FieldHistory.MAX_READING_AGE_NS;
         World world = run.tags()
                 .createWorld(point -> findConstantValue(point, startNs, opening), startNs, opening.latestNs());

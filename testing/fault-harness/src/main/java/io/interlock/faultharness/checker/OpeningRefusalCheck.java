@@ -50,7 +50,7 @@ final class OpeningRefusalCheck {
 
     void checkRefusals() {
         for (TimedDecision timed : run.clients().getTimedDecisions()) {
-            Decision decision = timed.decision();
+            RecordedDecision decision = timed.decision();
             if (decision.isDispatched()) {
                 dispatchesByStation
                         .computeIfAbsent(decision.device().station(), station -> new ArrayList<>())
@@ -82,7 +82,7 @@ final class OpeningRefusalCheck {
 
     /** No station of a run requires verification, so only a wrong movement after {@code dispatch} can block an address. */
     private boolean explainsSuspicion(TimedDecision dispatch, TimedDecision refusal) {
-        Decision command = dispatch.decision();
+        RecordedDecision command = dispatch.decision();
         Grid.Point refused = refusal.decision().device();
         // The service times a movement when it learns of it, which at a station that was not fresh can be any time
         // later.

@@ -1,7 +1,7 @@
 package io.interlock.faultharness.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.RecordedExchange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,18 +12,19 @@ record OrderRecordCheck(ClientHistory clients, Report report) {
     void checkOrders() {
         Map<String, JsonNode> requestsByOrder = new HashMap<>();
         clients.listExchanges("POST", "/v1/orders").stream()
-                .filter(Exchange::hasSucceeded)
+                .filter(RecordedExchange::hasSucceeded)
                 .forEach(creation ->
                         requestsByOrder.put(creation.reply().path("id").asText(), creation.request()));
-        Map<String, List<Exchange>> completedPermitsByOrder = clients.listExchanges("GET", "/v1/permits/.+").stream()
-                .filter(read -> read.reply().path("state").asText().equals("COMPLETED"))
-                .collect(Collectors.groupingBy(
-                        read -> read.reply().at("/orderStep/orderId").asText()));
-        Map<String, List<Exchange>> readsByOrder = clients.groupExchangesById("GET", "/v1/orders/[^/]+");
+        Map<String, List<RecordedExchange>> completedPermitsByOrder =
+                clients.listExchanges("GET", "/v1/permits/.+").stream()
+                        .filter(read -> read.reply().path("state").asText().equals("COMPLETED"))
+                        .collect(Collectors.groupingBy(
+                                read -> read.reply().at("/orderStep/orderId").asText()));
+        Map<String, List<RecordedExchange>> readsByOrder = clients.groupExchangesById("GET", "/v1/orders/[^/]+");
         requestsByOrder.forEach((id, request) -> {
-            List<Exchange> reads = readsByOrder.getOrDefault(id, List.of());
+            List<RecordedExchange> reads = readsByOrder.getOrDefault(id, List.of());
             reads.stream()
-                    .filter(Exchange::hasFinalReply)
+                    .filter(RecordedExchange::hasFinalReply)
                     .forEach(read ->
                             checkRead(read, request, reads, completedPermitsByOrder.getOrDefault(id, List.of())));
         });
@@ -34,7 +35,11 @@ record OrderRecordCheck(ClientHistory clients, Report report) {
         report.addNote("Orders: %d created, %d completed".formatted(requestsByOrder.size(), completedCount));
     }
 
-    private void checkRead(Exchange read, JsonNode request, List<Exchange> reads, List<Exchange> completedPermits) {
+    private void checkRead(
+            RecordedExchange read,
+            JsonNode request,
+            List<RecordedExchange> reads,
+            List<RecordedExchange> completedPermits) {
         int doneCount = Math.max(
                 findEarlierMaximum(reads, "/completedStepCount", read),
                 findEarlierMaximum(completedPermits, "/orderStep/number", read));
@@ -47,7 +52,7 @@ record OrderRecordCheck(ClientHistory clients, Report report) {
                         .formatted(read.path(), request.path("steps").size(), doneCount, read.replica(), read.reply()));
     }
 
-    private static int findEarlierMaximum(List<Exchange> exchanges, String pointer, Exchange later) {
+    private static int findEarlierMaximum(List<RecordedExchange> exchanges, String pointer, RecordedExchange later) {
         return exchanges.stream()
                 .filter(exchange -> exchange.receiveNs() < later.sendNs())
                 .mapToInt(exchange -> exchange.reply().at(pointer).asInt())

@@ -2,8 +2,8 @@ package io.interlock.faultharness.checker;
 
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.grid.Value;
-import io.interlock.faultharness.recording.Exchange;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedExchange;
+import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 /** Checks that no step of an order recloses a trip without a release, or is dispatched after the order's cancellation. */
 final class OrderStopCheck {
     /** All attempts of one request. It took effect, if at all, between the two times. */
-    private record Call(Exchange attempt, long firstSendNs, long firstSuccessNs) {
-        Call(Exchange attempt) {
+    private record Call(RecordedExchange attempt, long firstSendNs, long firstSuccessNs) {
+        Call(RecordedExchange attempt) {
             this(attempt, attempt.sendNs(), attempt.hasSucceeded() ? attempt.receiveNs() : Long.MAX_VALUE);
         }
 
@@ -51,12 +51,13 @@ final class OrderStopCheck {
                 .collect(Collectors.groupingBy(timed -> timed.decision().device()));
     }
 
-    private static Map<String, Call> collectCalls(List<Exchange> attempts) {
-        return attempts.stream().collect(Collectors.toMap(Exchange::formatRequestKey, Call::new, Call::mergeWith));
+    private static Map<String, Call> collectCalls(List<RecordedExchange> attempts) {
+        return attempts.stream()
+                .collect(Collectors.toMap(RecordedExchange::formatRequestKey, Call::new, Call::mergeWith));
     }
 
     void checkSteps() {
-        for (Observation.Trip trip : run.clients().listObservations(Observation.Trip.class)) {
+        for (RecordedObservation.Trip trip : run.clients().listObservations(RecordedObservation.Trip.class)) {
             steps.values().stream()
                     .filter(step -> step.getField("/device").equals(trip.device())
                             && step.getField("/action").equals("CLOSE")
@@ -66,7 +67,7 @@ final class OrderStopCheck {
         checkCancellations();
     }
 
-    private void checkReclosing(Call step, Observation.Trip trip) {
+    private void checkReclosing(Call step, RecordedObservation.Trip trip) {
         TimedDecision accepted = acceptedDecisions.get(step.attempt().formatRequestKey());
         long endNs = accepted == null ? step.firstSendNs() : accepted.latestNs();
         Grid.Point breaker = run.grid().getPoint(trip.device());
@@ -82,7 +83,7 @@ final class OrderStopCheck {
     }
 
     /** A dispatched opening explains the movement to the service, unless a later close shows that it had ended. */
-    private boolean mayHaveBeenCommanded(Grid.Point breaker, Observation.Trip trip, Call step) {
+    private boolean mayHaveBeenCommanded(Grid.Point breaker, RecordedObservation.Trip trip, Call step) {
         boolean isOpeningUnderWay = false;
         for (TimedDecision dispatch : dispatchesByDevice.getOrDefault(breaker, List.of())) {
             if (!dispatch.decision().isClose()) {
@@ -94,7 +95,7 @@ final class OrderStopCheck {
         return isOpeningUnderWay;
     }
 
-    private boolean mayBeReleased(Observation.Trip trip, Call step, long endNs) {
+    private boolean mayBeReleased(RecordedObservation.Trip trip, Call step, long endNs) {
         List<Call> calls = releases.stream()
                 .filter(call -> call.getField("/devices/0").equals(trip.device()))
                 .toList();
@@ -109,7 +110,7 @@ final class OrderStopCheck {
     }
 
     private void checkCancellations() {
-        Map<String, List<Exchange>> cancellations = run.clients().groupExchangesById("DELETE", "/v1/orders/.+");
+        Map<String, List<RecordedExchange>> cancellations = run.clients().groupExchangesById("DELETE", "/v1/orders/.+");
         for (TimedDecision timed : run.clients().getTimedDecisions()) {
             PermitHistory permit = run.permits().get(timed.decision().permitId());
             Call step =

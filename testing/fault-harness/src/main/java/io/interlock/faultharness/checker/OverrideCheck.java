@@ -2,7 +2,7 @@ package io.interlock.faultharness.checker;
 
 import static java.util.Objects.requireNonNull;
 
-import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.RecordedExchange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +14,7 @@ record OverrideCheck(RunHistory run, Report report) {
             "EARTH_BOUNDARY_LOAD", "DISCONNECTOR_CHARGING", "LOAD_INTERRUPTION", "NETWORK_SPLIT", "BYPASS_REMOVAL");
 
     /** {@code approvalNs} is the time of the first attempt to approve by a user other than the requester. */
-    private record Grant(Decision refusal, long approvalNs) {
+    private record Grant(RecordedDecision refusal, long approvalNs) {
         boolean coversCommand(TimedDecision use) {
             return approvalNs < use.latestNs()
                     && refusal.device().equals(use.decision().device())
@@ -25,7 +25,7 @@ record OverrideCheck(RunHistory run, Report report) {
     void checkOverrides() {
         Map<String, Grant> unusedGrants = checkGrants();
         for (PermitHistory permit : run.permits().values()) {
-            Decision decision = permit.issue().decision();
+            RecordedDecision decision = permit.issue().decision();
             if (!decision.overrideId().isEmpty()) {
                 Grant grant = unusedGrants.remove(decision.overrideId());
                 report.addCase(
@@ -38,24 +38,24 @@ record OverrideCheck(RunHistory run, Report report) {
     }
 
     private Map<String, Grant> checkGrants() {
-        Map<String, Decision> decisions = new HashMap<>();
+        Map<String, RecordedDecision> decisions = new HashMap<>();
         run.clients().getDecisions().forEach(decision -> decisions.put(decision.id(), decision));
-        Map<String, List<Exchange>> approvalsById =
+        Map<String, List<RecordedExchange>> approvalsById =
                 run.clients().groupExchangesById("POST", "/v1/overrides/.*/approve");
         Map<String, Grant> grants = new HashMap<>();
-        for (Exchange request : run.clients().listExchanges("POST", "/v1/overrides")) {
+        for (RecordedExchange request : run.clients().listExchanges("POST", "/v1/overrides")) {
             if (!request.hasSucceeded()) {
                 continue;
             }
             String id = request.reply().path("id").asText();
-            Decision refusal = requireNonNull(
+            RecordedDecision refusal = requireNonNull(
                     decisions.get(request.request().path("decisionId").asText()));
             report.addCase(
                     Promise.OVERRIDES,
                     OVERRIDABLE_RULES.containsAll(refusal.reasonCodes()),
                     () -> "override " + id + " covers " + refusal.reasonCodes());
             long approvalNs = Long.MAX_VALUE;
-            for (Exchange approval : approvalsById.getOrDefault(id, List.of())) {
+            for (RecordedExchange approval : approvalsById.getOrDefault(id, List.of())) {
                 if (approval.user().equals(request.user())) {
                     report.addCase(
                             Promise.OVERRIDES,

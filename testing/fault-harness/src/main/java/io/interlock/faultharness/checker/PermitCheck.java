@@ -1,7 +1,7 @@
 package io.interlock.faultharness.checker;
 
 import io.interlock.faultharness.grid.Grid;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,12 +13,12 @@ final class PermitCheck {
 
     private final RunHistory run;
     private final Report report;
-    private final List<Observation.ModelChange> modelChanges;
+    private final List<RecordedObservation.ModelChange> modelChanges;
 
     PermitCheck(RunHistory run, Report report) {
         this.run = run;
         this.report = report;
-        modelChanges = run.clients().listObservations(Observation.ModelChange.class);
+        modelChanges = run.clients().listObservations(RecordedObservation.ModelChange.class);
     }
 
     void checkPermits() {
@@ -37,7 +37,7 @@ final class PermitCheck {
     }
 
     private void checkDispatch(long issuedNs, TimedDecision timed) {
-        Decision decision = timed.decision();
+        RecordedDecision decision = timed.decision();
         long ageNs = timed.earliestNs() - issuedNs;
         if (ageNs > PERMIT_LIFETIME_NS) {
             report.addCase(
@@ -51,7 +51,7 @@ final class PermitCheck {
                         Promise.SECTION_CHANGE,
                         !decision.isAccepted(),
                         () -> decision + " followed a change of " + point.id()));
-        for (Observation.ModelChange change : modelChanges) {
+        for (RecordedObservation.ModelChange change : modelChanges) {
             if (issuedNs < change.startNs()
                     && change.endNs() < timed.earliestNs()
                     && nodes.contains(run.grid().getNodeIndex(change.node()))) {
@@ -67,7 +67,8 @@ final class PermitCheck {
      * A station that was unknown throughout hides its changes. Only the device's own station was certainly known when
      * the permit was issued, and not even that one for the opening of a load-breaking device.
      */
-    private Optional<Grid.Point> findChangedPoint(Decision decision, Set<Integer> nodes, long startNs, long endNs) {
+    private Optional<Grid.Point> findChangedPoint(
+            RecordedDecision decision, Set<Integer> nodes, long startNs, long endNs) {
         if (decision.isLoadBreakingOpening()) {
             return Optional.empty();
         }

@@ -1,6 +1,6 @@
 package io.interlock.faultharness.checker;
 
-import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.RecordedExchange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,10 +12,10 @@ import java.util.Map;
  * @param dispatches the decisions that dispatched it; the issuing decision may be one
  * @param cancellations all attempts to cancel it
  */
-record PermitHistory(TimedDecision issue, List<TimedDecision> dispatches, List<Exchange> cancellations) {
+record PermitHistory(TimedDecision issue, List<TimedDecision> dispatches, List<RecordedExchange> cancellations) {
     /** Returns the permits by id, in the order of their issue. */
     static Map<String, PermitHistory> collectPermits(ClientHistory clients) {
-        Map<String, List<Exchange>> cancellations = clients.groupExchangesById("DELETE", "/v1/permits/.*");
+        Map<String, List<RecordedExchange>> cancellations = clients.groupExchangesById("DELETE", "/v1/permits/.*");
         Map<String, PermitHistory> permits = new LinkedHashMap<>();
         for (TimedDecision timed : clients.getTimedDecisions()) {
             if (timed.decision().isAccepted()) {
@@ -31,7 +31,7 @@ record PermitHistory(TimedDecision issue, List<TimedDecision> dispatches, List<E
     }
 
     boolean isCancelled() {
-        return cancellations.stream().anyMatch(Exchange::hasSucceeded);
+        return cancellations.stream().anyMatch(RecordedExchange::hasSucceeded);
     }
 
     /** Returns whether the record proves that this permit was still outstanding at the later decision {@code timed}. */

@@ -2,8 +2,8 @@ package io.interlock.faultharness.checker;
 
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.recording.JsonFiles;
-import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.RecordDirectory;
+import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,19 +18,20 @@ record RunHistory(
         FreshnessProofs proofs,
         TagHistory tags,
         ServiceHistory service,
-        Observation.@Nullable Storm storm,
+        RecordedObservation.@Nullable Storm storm,
         Set<String> trippedDevices,
         Map<String, PermitHistory> permits) {
     static RunHistory readDirectory(RecordDirectory directory) {
         Grid grid = new Grid(JsonFiles.readObject(directory.getModelFile()));
         ClientHistory clients = new ClientHistory(directory, grid);
-        Observation.Start start =
-                clients.listObservations(Observation.Start.class).getFirst();
-        if (start.format() != Observation.FORMAT) {
+        RecordedObservation.Start start =
+                clients.listObservations(RecordedObservation.Start.class).getFirst();
+        if (start.format() != RecordedObservation.FORMAT) {
             throw new IllegalArgumentException(
-                    "the record has format " + start.format() + ", expected " + Observation.FORMAT);
+                    "the record has format " + start.format() + ", expected " + RecordedObservation.FORMAT);
         }
-        FreshnessProofs proofs = new FreshnessProofs(clients.listObservations(Observation.TelemetryDelay.class));
+        FreshnessProofs proofs =
+                new FreshnessProofs(clients.listObservations(RecordedObservation.TelemetryDelay.class));
         FieldHistory field = new FieldHistory(
                 directory.root().resolve(start.fieldDirectory()), grid, proofs, start.timeNs(), clients.getEndNs());
         return new RunHistory(
@@ -41,11 +42,11 @@ record RunHistory(
                 proofs,
                 new TagHistory(clients, grid),
                 new ServiceHistory(clients),
-                clients.listObservations(Observation.Storm.class).stream()
+                clients.listObservations(RecordedObservation.Storm.class).stream()
                         .findFirst()
                         .orElse(null),
-                clients.listObservations(Observation.Trip.class).stream()
-                        .map(Observation.Trip::device)
+                clients.listObservations(RecordedObservation.Trip.class).stream()
+                        .map(RecordedObservation.Trip::device)
                         .collect(Collectors.toSet()),
                 PermitHistory.collectPermits(clients));
     }

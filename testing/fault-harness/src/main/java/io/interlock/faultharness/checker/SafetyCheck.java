@@ -22,7 +22,7 @@ record SafetyCheck(RunHistory run, Report report) {
                         requireNonNull(run.permits().get(timed.decision().permitId()));
                 outstanding.removeIf(
                         permit -> permit.issue().equals(own.issue()) || !permit.isOutstandingAt(timed, run.field()));
-                List<Decision> others = outstanding.stream()
+                List<RecordedDecision> others = outstanding.stream()
                         .map(permit -> permit.issue().decision())
                         .toList();
                 checks.add(() -> checkRules(timed, others));
@@ -34,7 +34,7 @@ record SafetyCheck(RunHistory run, Report report) {
 
     /** Each command on an unknown or tagged device is a case, and must have been refused. */
     private void checkDevice(TimedDecision timed) {
-        Decision decision = timed.decision();
+        RecordedDecision decision = timed.decision();
         DecisionView view = new DecisionView(run, timed, Map.of());
         if (!decision.isLoadBreakingOpening()
                 && view.findReading(decision.device()).equals(Optional.of(Value.UNKNOWN))) {
@@ -48,8 +48,8 @@ record SafetyCheck(RunHistory run, Report report) {
         }
     }
 
-    private void checkRules(TimedDecision timed, List<Decision> outstanding) {
-        Decision decision = timed.decision();
+    private void checkRules(TimedDecision timed, List<RecordedDecision> outstanding) {
+        RecordedDecision decision = timed.decision();
         Map<String, Value> targets = new HashMap<>();
         outstanding.forEach(other -> targets.put(other.device().id(), Value.fromBoolean(other.isClose())));
         DecisionView view = new DecisionView(run, timed, targets);

@@ -18,7 +18,7 @@ record ScadaCheck(RunHistory run, Report report) {
     void checkCommands() {
         ClientHistory clients = run.clients();
         Set<String> dispatchedKeys = new HashSet<>();
-        for (Decision decision : clients.getDecisions()) {
+        for (RecordedDecision decision : clients.getDecisions()) {
             if (decision.isDispatched() && decision.requestKey().startsWith(ScadaCommand.USER + "/")) {
                 dispatchedKeys.add(decision.requestKey());
                 report.addCase(
@@ -45,7 +45,7 @@ record ScadaCheck(RunHistory run, Report report) {
                 run.field().listMovements().stream().collect(Collectors.groupingBy(FieldHistory.Movement::device));
         Map<Grid.Point, TimedDecision> lastDispatches = new HashMap<>();
         for (TimedDecision timed : run.clients().getTimedDecisions()) {
-            Decision decision = timed.decision();
+            RecordedDecision decision = timed.decision();
             TimedDecision last = lastDispatches.get(decision.device());
             if (last != null
                     && run.clients().findScadaCommand(decision).isPresent()

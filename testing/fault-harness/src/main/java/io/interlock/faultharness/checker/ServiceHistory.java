@@ -1,7 +1,7 @@
 package io.interlock.faultharness.checker;
 
-import io.interlock.faultharness.recording.Exchange;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedExchange;
+import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,18 +14,18 @@ import java.util.function.Predicate;
 final class ServiceHistory {
     /** A station that a sample found fresh stays so for this long, unless it loses its links. */
     private static final long LINK_SAMPLE_VALIDITY_NS =
-            FieldHistory.MAX_READING_AGE_NS - TimeUnit.MILLISECONDS.toNanos(Observation.LinkSample.MAX_AGE_MS);
+            FieldHistory.MAX_READING_AGE_NS - TimeUnit.MILLISECONDS.toNanos(RecordedObservation.LinkSample.MAX_AGE_MS);
 
     private record Period(long startNs, long endNs) {}
 
-    private final List<Observation.HealedFault> faults;
+    private final List<RecordedObservation.HealedFault> faults;
     private final Map<Long, Period> leadershipsByTerm = new HashMap<>();
-    private final NavigableMap<Long, Observation.LinkSample> samplesBySendTime = new TreeMap<>();
-    private final NavigableMap<Long, Observation.LinkSample> samplesByReceiveTime = new TreeMap<>();
+    private final NavigableMap<Long, RecordedObservation.LinkSample> samplesBySendTime = new TreeMap<>();
+    private final NavigableMap<Long, RecordedObservation.LinkSample> samplesByReceiveTime = new TreeMap<>();
 
     ServiceHistory(ClientHistory clients) {
-        faults = clients.listObservations(Observation.HealedFault.class);
-        for (Exchange status : clients.listExchanges("GET", "/v1/status")) {
+        faults = clients.listObservations(RecordedObservation.HealedFault.class);
+        for (RecordedExchange status : clients.listExchanges("GET", "/v1/status")) {
             if (status.reply().path("role").asText().equals("LEADER")
                     && status.reply().path("ready").asBoolean()) {
                 leadershipsByTerm.merge(
@@ -35,7 +35,7 @@ final class ServiceHistory {
                                 Math.min(first.startNs(), second.startNs()), Math.max(first.endNs(), second.endNs())));
             }
         }
-        for (Observation.LinkSample sample : clients.listObservations(Observation.LinkSample.class)) {
+        for (RecordedObservation.LinkSample sample : clients.listObservations(RecordedObservation.LinkSample.class)) {
             samplesBySendTime.put(sample.sendNs(), sample);
             samplesByReceiveTime.put(sample.receiveNs(), sample);
         }
@@ -64,7 +64,7 @@ final class ServiceHistory {
                 && !after.getValue().lateStations().contains(station);
     }
 
-    List<Observation.HealedFault> listFaults(long startNs, long endNs) {
+    List<RecordedObservation.HealedFault> listFaults(long startNs, long endNs) {
         return faults.stream()
                 .filter(fault -> fault.startNs() <= endNs && startNs <= fault.healedNs())
                 .toList();

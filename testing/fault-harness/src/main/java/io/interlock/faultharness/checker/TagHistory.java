@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.grid.Value;
 import io.interlock.faultharness.grid.World;
-import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.RecordedExchange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +23,11 @@ final class TagHistory {
 
     TagHistory(ClientHistory clients, Grid grid) {
         this.grid = grid;
-        Map<String, List<Exchange>> removals = clients.groupExchangesById("DELETE", "/v1/tags/.*");
-        for (Exchange addition : clients.listExchanges("POST", "/v1/tags")) {
+        Map<String, List<RecordedExchange>> removals = clients.groupExchangesById("DELETE", "/v1/tags/.*");
+        for (RecordedExchange addition : clients.listExchanges("POST", "/v1/tags")) {
             if (addition.hasSucceeded()) {
                 long endNs = removals.getOrDefault(addition.reply().path("id").asText(), List.of()).stream()
-                        .mapToLong(Exchange::sendNs)
+                        .mapToLong(RecordedExchange::sendNs)
                         .min()
                         .orElse(Long.MAX_VALUE);
                 periods.computeIfAbsent(parseTarget(addition.request()), target -> new ArrayList<>())

@@ -1,8 +1,8 @@
 package io.interlock.faultharness.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.interlock.faultharness.recording.Exchange;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedExchange;
+import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -12,20 +12,20 @@ import java.util.stream.Stream;
 final class TagLocationCheck {
     private final ClientHistory clients;
     private final Report report;
-    private final List<Observation.ModelChange> modelChanges;
-    private final List<Observation.IdExchange> idExchanges;
+    private final List<RecordedObservation.ModelChange> modelChanges;
+    private final List<RecordedObservation.IdExchange> idExchanges;
 
     TagLocationCheck(ClientHistory clients, Report report) {
         this.clients = clients;
         this.report = report;
-        modelChanges = clients.listObservations(Observation.ModelChange.class);
-        idExchanges = clients.listObservations(Observation.IdExchange.class);
+        modelChanges = clients.listObservations(RecordedObservation.ModelChange.class);
+        idExchanges = clients.listObservations(RecordedObservation.IdExchange.class);
     }
 
     void checkTags() {
-        Map<String, List<Exchange>> removals = clients.groupExchangesById("DELETE", "/v1/tags/.*");
+        Map<String, List<RecordedExchange>> removals = clients.groupExchangesById("DELETE", "/v1/tags/.*");
         clients.listExchanges("POST", "/v1/tags").stream()
-                .filter(Exchange::hasSucceeded)
+                .filter(RecordedExchange::hasSucceeded)
                 .collect(Collectors.toMap(
                         addition -> addition.reply().path("id").asText(),
                         addition -> addition,
@@ -33,10 +33,10 @@ final class TagLocationCheck {
                 .forEach((id, addition) -> checkTag(addition, removals.getOrDefault(id, List.of())));
     }
 
-    private void checkTag(Exchange addition, List<Exchange> removals) {
+    private void checkTag(RecordedExchange addition, List<RecordedExchange> removals) {
         long startNs = addition.receiveNs();
-        long endNs = removals.stream().mapToLong(Exchange::sendNs).min().orElse(startNs);
-        List<Observation.IdExchange> exchanges = idExchanges.stream()
+        long endNs = removals.stream().mapToLong(RecordedExchange::sendNs).min().orElse(startNs);
+        List<RecordedObservation.IdExchange> exchanges = idExchanges.stream()
                 .filter(exchange -> startNs < exchange.startNs() && exchange.endNs() < endNs)
                 .toList();
         if (exchanges.isEmpty()
@@ -45,7 +45,7 @@ final class TagLocationCheck {
         }
         String expectedId = renameTarget(getTargetId(addition.request()), exchanges);
         removals.stream()
-                .filter(Exchange::hasFinalReply)
+                .filter(RecordedExchange::hasFinalReply)
                 .findFirst()
                 .ifPresent(removal -> report.addCase(
                         Promise.TAG_LOCATION,
@@ -54,9 +54,9 @@ final class TagLocationCheck {
                                 .formatted(addition.reply(), expectedId, removal.reply())));
     }
 
-    private static String renameTarget(String originalId, List<Observation.IdExchange> exchanges) {
+    private static String renameTarget(String originalId, List<RecordedObservation.IdExchange> exchanges) {
         String id = originalId;
-        for (Observation.IdExchange exchange : exchanges) {
+        for (RecordedObservation.IdExchange exchange : exchanges) {
             if (exchange.isActivated()) {
                 id = Map.of(exchange.firstId(), exchange.secondId(), exchange.secondId(), exchange.firstId())
                         .getOrDefault(id, id);

@@ -3,8 +3,8 @@ package io.interlock.faultharness.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import io.interlock.faultharness.recording.Exchange;
 import io.interlock.faultharness.recording.JsonFiles;
+import io.interlock.faultharness.recording.RecordedExchange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,7 +29,7 @@ public final class HttpTransport implements AutoCloseable {
 
     private final HttpClient client;
 
-    /** An HTTP status and body. After an I/O error, they are {@link Exchange#NO_REPLY} and the error. */
+    /** An HTTP status and body. After an I/O error, they are {@link RecordedExchange#NO_REPLY} and the error. */
     public record Reply(int status, JsonNode body) {}
 
     /** Trusts the certificate that {@code cluster}, the content of {@code clusterFile}, contains or else names. */
@@ -66,7 +66,7 @@ public final class HttpTransport implements AutoCloseable {
                     client.send(createRequest(method, url, token, body), HttpResponse.BodyHandlers.ofString());
             return new Reply(response.statusCode(), JsonFiles.parseText(response.body()));
         } catch (IOException | InterruptedException e) {
-            return new Reply(Exchange.NO_REPLY, TextNode.valueOf(e.toString()));
+            return new Reply(RecordedExchange.NO_REPLY, TextNode.valueOf(e.toString()));
         }
     }
 

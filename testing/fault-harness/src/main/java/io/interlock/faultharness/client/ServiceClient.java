@@ -3,9 +3,9 @@ package io.interlock.faultharness.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.interlock.faultharness.recording.Exchange;
 import io.interlock.faultharness.recording.JsonFiles;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedExchange;
+import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.Recorder;
 import io.interlock.faultharness.recording.Timing;
 import java.io.IOException;
@@ -87,7 +87,7 @@ public final class ServiceClient implements AutoCloseable {
      * stay open. Returns the body of a successful reply.
      */
     public Optional<JsonNode> sendRequest(String user, String method, String path, JsonNode body) {
-        CompletableFuture<Exchange> result = new CompletableFuture<>();
+        CompletableFuture<RecordedExchange> result = new CompletableFuture<>();
         long deadlineNs = System.nanoTime() + RETRY_TIMEOUT.toNanos();
         int replicaIndex = ThreadLocalRandom.current().nextInt(replicas.size());
         for (long delayMs = FIRST_RETRY_DELAY_MS;
@@ -96,27 +96,27 @@ public final class ServiceClient implements AutoCloseable {
             List<String> candidates = listReplicas();
             String replica = candidates.get(replicaIndex++ % candidates.size());
             attempts.execute(() -> {
-                Exchange attempt = sendAttempt(replica, user, method, path, body);
+                RecordedExchange attempt = sendAttempt(replica, user, method, path, body);
                 if (attempt.hasFinalReply()) {
                     result.complete(attempt);
                 }
             });
-            Optional<Exchange> settled = result.thenApply(Optional::of)
+            Optional<RecordedExchange> settled = result.thenApply(Optional::of)
                     .completeOnTimeout(Optional.empty(), delayMs, TimeUnit.MILLISECONDS)
                     .join();
             if (settled.isPresent()) {
-                return settled.filter(Exchange::hasSucceeded).map(Exchange::reply);
+                return settled.filter(RecordedExchange::hasSucceeded).map(RecordedExchange::reply);
             }
         }
         return Optional.empty();
     }
 
     /** Sends the request once. The record omits the body of a model upload. */
-    public Exchange sendAttempt(String replica, String user, String method, String path, JsonNode body) {
+    public RecordedExchange sendAttempt(String replica, String user, String method, String path, JsonNode body) {
         long sendNs = System.nanoTime();
         HttpTransport.Reply reply =
                 transport.sendRequest(method, replicaUrls.get(replica) + path, getToken(user), body);
-        Exchange exchange = new Exchange(
+        RecordedExchange exchange = new RecordedExchange(
                 sendNs,
                 System.nanoTime(),
                 replica,
@@ -135,14 +135,14 @@ public final class ServiceClient implements AutoCloseable {
         return requestStatus(replica).reply();
     }
 
-    private Exchange requestStatus(String replica) {
+    private RecordedExchange requestStatus(String replica) {
         return sendAttempt(replica, SUPERVISOR, "GET", "/v1/status", NullNode.getInstance());
     }
 
     /** Records that a storm begins, in which {@code count} stations need not be fresh in a healthy cluster. */
     public void expectSilentStations(int count) {
         silentStationCount = count;
-        recorder.addObservation(new Observation.Storm(count));
+        recorder.addObservation(new RecordedObservation.Storm(count));
     }
 
     /** Records which stations a random replica counts as fresh, if it responds. */
@@ -154,12 +154,13 @@ public final class ServiceClient implements AutoCloseable {
                 transport.sendRequest("GET", url + "/v1/links", getToken(SUPERVISOR), NullNode.getInstance());
         if (reply.status() == 200) {
             Predicate<JsonNode> isStale = link -> !link.path("status").asText().equals("FRESH");
-            recorder.addObservation(new Observation.LinkSample(
+            recorder.addObservation(new RecordedObservation.LinkSample(
                     sendNs,
                     System.nanoTime(),
                     selectStations(
                             reply.body(),
-                            isStale.or(link -> link.path("ageMs").asLong() > Observation.LinkSample.MAX_AGE_MS)),
+                            isStale.or(
+                                    link -> link.path("ageMs").asLong() > RecordedObservation.LinkSample.MAX_AGE_MS)),
                     selectStations(reply.body(), isStale)));
         }
     }
@@ -184,7 +185,7 @@ public final class ServiceClient implements AutoCloseable {
                 RETRY_TIMEOUT,
                 () -> transport.downloadFile(replicaUrls.get(replica) + path, getToken(SUPERVISOR), file))) {
             Files.deleteIfExists(file);
-            recorder.addObservation(new Observation.ProcessFailure(replica + " did not answer GET " + path));
+            recorder.addObservation(new RecordedObservation.ProcessFailure(replica + " did not answer GET " + path));
         }
     }
 

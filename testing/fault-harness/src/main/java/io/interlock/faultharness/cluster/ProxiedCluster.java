@@ -3,8 +3,7 @@ package io.interlock.faultharness.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.interlock.core.generator.GridGenerator;
-import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.AotCache;
 import io.interlock.deployment.CertificateIssuer;
@@ -17,7 +16,8 @@ import io.interlock.deployment.Iec104Options;
 import io.interlock.deployment.InitialUsers;
 import io.interlock.deployment.SimulatedField;
 import io.interlock.faultharness.recording.JsonFiles;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedObservation;
+import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.codec.Json;
 import io.interlock.simulator.iec104.BehaviorSelection;
 import io.interlock.transport.Addresses;
@@ -222,7 +222,7 @@ public final class ProxiedCluster implements AutoCloseable {
     }
 
     /** Runs {@code interlock audit verify} on the data of {@code replica}. */
-    public Observation.Audit auditReplica(String replica) {
+    public RecordedObservation.Audit auditReplica(String replica) {
         try {
             Process audit = ChildProcess.createBuilder(
                             List.of("-Xmx2g", "-XX:+UseSerialGC"),
@@ -232,7 +232,7 @@ public final class ProxiedCluster implements AutoCloseable {
                             getDisk(replica).dataDirectory().toString())
                     .start();
             String output = new String(audit.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-            return new Observation.Audit(replica, audit.onExit().join().exitValue(), output);
+            return new RecordedObservation.Audit(replica, audit.onExit().join().exitValue(), output);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -3,7 +3,7 @@ package io.interlock.faultharness.cluster;
 import io.interlock.client.ClusterFile;
 import io.interlock.client.InterlockClient;
 import io.interlock.core.api.Request;
-import io.interlock.faultharness.recording.Exchange;
+import io.interlock.faultharness.recording.RecordedExchange;
 import io.interlock.faultharness.recording.Recorder;
 import io.interlock.protocol.codec.Json;
 import io.interlock.workload.SimulatorClient;
@@ -47,10 +47,10 @@ public final class RestorationStorm implements AutoCloseable {
                 seed);
         workload = new Workload(settings, RestorationSettings.DEFAULT, false, cluster, client, simulator, exchange -> {
             Route route = findRoute(exchange.request());
-            recorder.addObservation(new Exchange(
+            recorder.addObservation(new RecordedExchange(
                     exchange.scheduledTimeNs(),
                     exchange.answerTimeNs(),
-                    Exchange.ANY_REPLICA,
+                    RecordedExchange.ANY_REPLICA,
                     exchange.user(),
                     route.method(),
                     route.path(),

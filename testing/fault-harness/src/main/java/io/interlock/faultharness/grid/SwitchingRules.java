@@ -45,7 +45,7 @@ public final class SwitchingRules {
     public Optional<String> findTagViolation() {
         return energizesNode(world.hasPortableEarth())
                 ? Optional.of("energizes a portable earth")
-                : new HoldRule(world, device, isClose).findViolation();
+                : new HoldOracle(world, device, isClose).findViolation();
     }
 
     /** Returns whether {@code disconnector} has a bypass while the commanded device is closed, and is under load otherwise. */

@@ -1,6 +1,6 @@
 package io.interlock.faultharness.injection;
 
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.Timing;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -35,7 +35,9 @@ public record FaultSchedule(List<Fault> kinds, int faultCount, Duration minDurat
             waitForRecovery(context);
         } catch (FaultContext.ClusterFailureException e) {
             progress.println(e.getMessage());
-            context.shared().recorder().addObservation(new Observation.ProcessFailure(String.valueOf(e.getMessage())));
+            context.shared()
+                    .recorder()
+                    .addObservation(new RecordedObservation.ProcessFailure(String.valueOf(e.getMessage())));
         }
     }
 
@@ -65,7 +67,7 @@ public record FaultSchedule(List<Fault> kinds, int faultCount, Duration minDurat
         if (context.localCluster() != null) {
             context.shared()
                     .recorder()
-                    .addObservation(new Observation.HealedFault(
+                    .addObservation(new RecordedObservation.HealedFault(
                             label + fault + " " + detail, startNs, healedNs, Fault.DELAYING_FAULTS.contains(fault)));
             waitForRecovery(context);
         }

@@ -1,7 +1,7 @@
 package io.interlock.faultharness.injection;
 
 import io.interlock.faultharness.client.FieldControl;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.Timing;
 import io.interlock.faultharness.workload.Targets;
 import io.interlock.faultharness.workload.WorkloadContext;
@@ -24,8 +24,8 @@ record FieldFaults(FaultContext context) {
                     Timing.sleepMs(IMPAIRMENT_MS);
                     context.shared()
                             .recorder()
-                            .addObservation(
-                                    new Observation.TelemetryDelay(station, startNs, System.nanoTime(), delayMs));
+                            .addObservation(new RecordedObservation.TelemetryDelay(
+                                    station, startNs, System.nanoTime(), delayMs));
                 }));
         return stations + " by " + delayMs + " ms";
     }

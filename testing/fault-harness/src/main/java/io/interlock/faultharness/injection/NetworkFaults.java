@@ -2,7 +2,7 @@ package io.interlock.faultharness.injection;
 
 import io.interlock.faultharness.cluster.ProxiedCluster;
 import io.interlock.faultharness.cluster.ProxyNetwork;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.Timing;
 import java.util.List;
 
@@ -50,7 +50,8 @@ record NetworkFaults(FaultContext context) {
         Timing.sleepMs(LONG_FAULT_MS);
         context.shared()
                 .recorder()
-                .addObservation(new Observation.TelemetryDelay(null, startNs, System.nanoTime(), TELEMETRY_DELAY_MS));
+                .addObservation(
+                        new RecordedObservation.TelemetryDelay(null, startNs, System.nanoTime(), TELEMETRY_DELAY_MS));
         getNetwork().healLinks(false);
         return "by " + TELEMETRY_DELAY_MS + " ms";
     }

@@ -26,9 +26,10 @@ public record RecordDirectory(Path root) {
         return getExportDirectory().resolve(replica + ".jsonl");
     }
 
-    public void readObservations(Consumer<Observation> consumer) {
+    public void readObservations(Consumer<RecordedObservation> consumer) {
         JsonFiles.readLines(
-                getObservationFile(), line -> consumer.accept(JsonFiles.MAPPER.convertValue(line, Observation.class)));
+                getObservationFile(),
+                line -> consumer.accept(JsonFiles.MAPPER.convertValue(line, RecordedObservation.class)));
     }
 
     public static List<Path> listJsonLinesFiles(Path directory) {

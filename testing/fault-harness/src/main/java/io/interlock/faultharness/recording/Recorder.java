@@ -14,10 +14,10 @@ public final class Recorder implements AutoCloseable {
         Files.createDirectories(directory.getExportDirectory());
         writer = Files.newBufferedWriter(directory.getObservationFile());
         Path relativePath = directory.root().toRealPath().relativize(fieldDirectory.toRealPath());
-        addObservation(new Observation.Start(Observation.FORMAT, startNs, relativePath.toString()));
+        addObservation(new RecordedObservation.Start(RecordedObservation.FORMAT, startNs, relativePath.toString()));
     }
 
-    public void addObservation(Observation observation) {
+    public void addObservation(RecordedObservation observation) {
         try {
             writer.write(JsonFiles.MAPPER.writeValueAsString(observation) + "\n");
         } catch (IOException e) {

@@ -8,7 +8,7 @@ package io.interlock.faultharness.recording;
  * @param confirmation POSITIVE, NEGATIVE or DISCONNECTED, as of {@code receiveNs}
  */
 public record ScadaCommand(String asdu, String step, long sendNs, long receiveNs, String confirmation)
-        implements Observation {
+        implements RecordedObservation {
     public static final String USER = "scada";
 
     public String formatRequestKey() {

@@ -5,9 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.interlock.faultharness.client.ServiceClient;
 import io.interlock.faultharness.grid.Grid;
-import io.interlock.faultharness.recording.Exchange;
 import io.interlock.faultharness.recording.JsonFiles;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedExchange;
+import io.interlock.faultharness.recording.RecordedObservation;
 import java.util.Optional;
 
 /** Updates the model while a hold is in force. The service accepts one proposal at a time, so only one instance runs. */
@@ -41,7 +41,7 @@ record ModelUpdateScenario(WorkloadContext context) {
         Optional<String> changeId = proposeModel(model);
         long startNs = System.nanoTime();
         if (changeId.isPresent() && approveChange(changeId.get())) {
-            context.recorder().addObservation(new Observation.ModelChange(node, startNs, System.nanoTime()));
+            context.recorder().addObservation(new RecordedObservation.ModelChange(node, startNs, System.nanoTime()));
         }
     }
 
@@ -68,7 +68,8 @@ record ModelUpdateScenario(WorkloadContext context) {
                 .map(this::approveChange)
                 .orElse(false);
         context.recorder()
-                .addObservation(new Observation.IdExchange(heldId, otherId, isActivated, startNs, System.nanoTime()));
+                .addObservation(
+                        new RecordedObservation.IdExchange(heldId, otherId, isActivated, startNs, System.nanoTime()));
         owner.removeTag(tagId.get());
     }
 
@@ -78,14 +79,14 @@ record ModelUpdateScenario(WorkloadContext context) {
 
     private Optional<String> proposeModel(JsonNode model) {
         ServiceClient client = context.client();
-        Exchange proposal = client.sendAttempt(
+        RecordedExchange proposal = client.sendAttempt(
                 context.pickElement(client.listReplicas()),
                 "admin1",
                 "POST",
                 "/v1/model?justification=test&requestId=" + client.createRequestId(),
                 model);
         return Optional.of(proposal)
-                .filter(Exchange::hasSucceeded)
+                .filter(RecordedExchange::hasSucceeded)
                 .map(exchange -> exchange.reply().path("id").asText());
     }
 

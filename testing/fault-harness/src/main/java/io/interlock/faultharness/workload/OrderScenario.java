@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.faultharness.client.FieldControl;
 import io.interlock.faultharness.grid.Grid;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.Timing;
 import java.time.Duration;
 import java.util.List;
@@ -118,7 +118,8 @@ final class OrderScenario {
             }
             long startNs = System.nanoTime();
             context.field().tripBreaker(firstBreaker.id());
-            context.recorder().addObservation(new Observation.Trip(firstBreaker.id(), startNs, System.nanoTime()));
+            context.recorder()
+                    .addObservation(new RecordedObservation.Trip(firstBreaker.id(), startNs, System.nanoTime()));
             Timing.sleepMs(PermitScenarios.CHANGE_VISIBILITY_MS);
             resumeSteps();
             releaseBreaker(false);

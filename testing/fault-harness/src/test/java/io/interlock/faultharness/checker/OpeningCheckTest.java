@@ -1,7 +1,7 @@
 package io.interlock.faultharness.checker;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.ScadaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,8 +62,8 @@ class OpeningCheckTest {
     @CsvSource({"A, 5,", "B, 5, OPENING_EXCEPTION", "A, 3, OPENING_EXCEPTION"})
     void acceptsUndeliverableScadaOpeningOnlyAfterATakeover(String station, double takeoverTime, Promise expected)
             throws IOException {
-        run.addObservation(
-                new Observation.HealedFault("a fault", ScriptedRecord.toNanos(4), ScriptedRecord.toNanos(6), true));
+        run.addObservation(new RecordedObservation.HealedFault(
+                "a fault", ScriptedRecord.toNanos(4), ScriptedRecord.toNanos(6), true));
         run.answerFirstPoll(takeoverTime, station);
         run.decideClose(7.9, "PERMITTED", "B.Q0", "p1");
         run.reportHealthy(7);

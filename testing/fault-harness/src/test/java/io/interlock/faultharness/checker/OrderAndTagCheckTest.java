@@ -2,7 +2,7 @@ package io.interlock.faultharness.checker;
 
 import static io.interlock.faultharness.checker.ScriptedRecord.toNanos;
 
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedObservation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -31,7 +31,7 @@ class OrderAndTagCheckTest {
     void findsHoldThatAModelMovedOrRemoved(boolean isActivated, String nodeAtRemoval, Promise expected)
             throws IOException {
         run.createResource(3, "operator1", "/v1/tags", Map.of("kind", "HOLD", "node", "a2"), "t1");
-        run.addObservation(new Observation.IdExchange("a2", "b0", isActivated, toNanos(4), toNanos(5)));
+        run.addObservation(new RecordedObservation.IdExchange("a2", "b0", isActivated, toNanos(4), toNanos(5)));
         run.addExchange(
                 6,
                 "DELETE /v1/tags/t1",
@@ -82,7 +82,7 @@ class OrderAndTagCheckTest {
             throws IOException {
         run.closeAtStart("A.Q0");
         run.reportPosition(5, "A.Q0", "OPEN");
-        run.addObservation(new Observation.Trip("A.Q0", toNanos(4.9), toNanos(5.1)));
+        run.addObservation(new RecordedObservation.Trip("A.Q0", toNanos(4.9), toNanos(5.1)));
         run.addExchange(releaseTime, "POST /v1/switch-releases", "{'requestId': 'r', 'devices': ['A.Q0']}", 200, "{}");
         run.addExchange(
                 withdrawalTime,
@@ -109,7 +109,7 @@ class OrderAndTagCheckTest {
         run.closeAtStart("A.QC");
         run.decideClose(5, "DISPATCHED", "A.Q2", "p1");
         run.reportPosition(5.5, "A.QC", "OPEN");
-        run.addObservation(new Observation.Trip(trippedDevice, toNanos(5.4), toNanos(5.6)));
+        run.addObservation(new RecordedObservation.Trip(trippedDevice, toNanos(5.4), toNanos(5.6)));
         run.startClosing(6, "p1", "A.Q2");
         run.assertViolation(directory, expected);
     }

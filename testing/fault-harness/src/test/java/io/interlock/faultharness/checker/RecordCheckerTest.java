@@ -4,8 +4,8 @@ import static io.interlock.faultharness.checker.ScriptedRecord.toNanos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.interlock.faultharness.recording.Exchange;
-import io.interlock.faultharness.recording.Observation;
+import io.interlock.faultharness.recording.RecordedExchange;
+import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.ScadaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -147,7 +147,7 @@ class RecordCheckerTest {
     void acceptsLaterExecutionOnlyOfASingleFrameInAPausedStation(
             String behavior, String fault, double faultStart, double time, Promise expected) throws IOException {
         run.setBehavior("A", behavior);
-        run.addObservation(new Observation.HealedFault(fault, toNanos(faultStart), toNanos(9.4), true));
+        run.addObservation(new RecordedObservation.HealedFault(fault, toNanos(faultStart), toNanos(9.4), true));
         run.dispatchScadaClose(5, "A.Q0", "p1", "POSITIVE");
         run.startClosing(time, "iec104-1", "A.Q0");
         run.decideClose(11, "PERMITTED", "B.Q0", "p2");
@@ -216,7 +216,7 @@ class RecordCheckerTest {
     @CsvSource({"b1,", "a1, MODEL_CHANGE"})
     void findsDispatchAfterModelChange(String node, Promise expected) throws IOException {
         run.decideClose(5, "PERMITTED", "A.Q0", "p1");
-        run.addObservation(new Observation.ModelChange(node, toNanos(6), toNanos(7)));
+        run.addObservation(new RecordedObservation.ModelChange(node, toNanos(6), toNanos(7)));
         run.decideClose(8, "DISPATCHED", "A.Q0", "p1");
         assertViolation(expected);
     }
@@ -281,7 +281,7 @@ class RecordCheckerTest {
     @ParameterizedTest
     @CsvSource({"5.5,", "3.5,", "2.5, NO_ACCIDENTS"})
     void excusesInStormOnlyTripsThatTheDispatchCouldNotKnow(double tripTime, Promise expected) throws IOException {
-        run.addObservation(new Observation.Storm(0));
+        run.addObservation(new RecordedObservation.Storm(0));
         run.reportPosition(tripTime, "B.Q9", "CLOSED");
         // A change of the report within 2 s keeps SAFE_PERMITS from judging the dispatch.
         run.reportPosition(tripTime + 1, "B.Q9", "BAD_QUALITY", true);
@@ -293,7 +293,7 @@ class RecordCheckerTest {
 
     @Test
     void doesNotMistakeCommandedMovementForTrip() throws IOException {
-        run.addObservation(new Observation.Storm(0));
+        run.addObservation(new RecordedObservation.Storm(0));
         run.decideClose(5, "DISPATCHED", "A.Q8", "p1");
         run.finishClosing(5.5, "p2", "B.Q9");
         run.startClosing(6, "p1", "A.Q8");
@@ -312,17 +312,17 @@ class RecordCheckerTest {
     })
     void findsLateAnswer(double time, int latencyMs, int status, boolean isPartition, Promise expected)
             throws IOException {
-        run.addObservation(new Observation.HealedFault("a fault", toNanos(4), toNanos(6), isPartition));
+        run.addObservation(new RecordedObservation.HealedFault("a fault", toNanos(4), toNanos(6), isPartition));
         run.decideClose(7, "PERMITTED", "A.Q0", "p1");
         run.reportHealthy(7);
-        run.addCommandAttempt(toNanos(time), toNanos(time + latencyMs / 1000.0), Exchange.ANY_REPLICA, status);
+        run.addCommandAttempt(toNanos(time), toNanos(time + latencyMs / 1000.0), RecordedExchange.ANY_REPLICA, status);
         assertViolation(expected);
     }
 
     @ParameterizedTest
     @CsvSource({"9.9, 9.9,", "10.1, 6, RECOVERY", "6, 10.1, RECOVERY"})
     void findsSlowRecovery(double permitTime, double freshTime, Promise expected) throws IOException {
-        run.addObservation(new Observation.HealedFault("a partition", 0, toNanos(5), true));
+        run.addObservation(new RecordedObservation.HealedFault("a partition", 0, toNanos(5), true));
         run.decideClose(permitTime, "PERMITTED", "A.Q0", "p1");
         run.reportHealthy(freshTime);
         assertViolation(expected);
@@ -340,7 +340,7 @@ class RecordCheckerTest {
     })
     void findsLateRetryOrSelectBetweenFaults(double time, int latencyMs, boolean isSelect, Promise expected)
             throws IOException {
-        run.addObservation(new Observation.HealedFault("a fault", toNanos(4), toNanos(6), false));
+        run.addObservation(new RecordedObservation.HealedFault("a fault", toNanos(4), toNanos(6), false));
         run.decideClose(7, "PERMITTED", "A.Q0", "p1");
         run.reportHealthy(7);
         long retryNs = toNanos(time + 0.2);

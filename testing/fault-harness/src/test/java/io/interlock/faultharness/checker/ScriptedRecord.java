@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.interlock.faultharness.recording.Exchange;
 import io.interlock.faultharness.recording.JsonFiles;
-import io.interlock.faultharness.recording.Observation;
 import io.interlock.faultharness.recording.RecordDirectory;
+import io.interlock.faultharness.recording.RecordedExchange;
+import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.Recorder;
 import io.interlock.faultharness.recording.ScadaCommand;
 import java.io.IOException;
@@ -51,7 +51,7 @@ final class ScriptedRecord {
              "sources": [{"node": "a0"}, {"node": "b0"}]}""";
     private static final double LATENCY_SECONDS = 0.01;
 
-    private final List<Observation> observations = new ArrayList<>();
+    private final List<RecordedObservation> observations = new ArrayList<>();
     private final List<JsonNode> fieldEvents = new ArrayList<>();
     private final List<JsonNode> export = new ArrayList<>();
     private int version;
@@ -97,7 +97,7 @@ final class ScriptedRecord {
     }
 
     void delayStation(String station, double start, double end, long delayMs) {
-        addObservation(new Observation.TelemetryDelay(station, toNanos(start), toNanos(end), delayMs));
+        addObservation(new RecordedObservation.TelemetryDelay(station, toNanos(start), toNanos(end), delayMs));
     }
 
     void answerFirstPoll(double time, String station) {
@@ -127,7 +127,8 @@ final class ScriptedRecord {
     /** Adds samples just before and after {@code time} in which every station but {@code lateStation} is fresh. */
     void sampleLinksAround(double time, String lateStation) {
         for (long timeNs : List.of(toNanos(time - 0.2), toNanos(time + 0.2))) {
-            addObservation(new Observation.LinkSample(timeNs, timeNs, Set.of(lateStation), Set.of(lateStation)));
+            addObservation(
+                    new RecordedObservation.LinkSample(timeNs, timeNs, Set.of(lateStation), Set.of(lateStation)));
         }
     }
 
@@ -205,7 +206,7 @@ final class ScriptedRecord {
                 .put("ready", true)
                 .put("stationCount", 2)
                 .put("freshStationCount", 2);
-        addObservation(new Exchange(
+        addObservation(new RecordedExchange(
                 toNanos(time),
                 toNanos(time),
                 "r1",
@@ -235,7 +236,7 @@ final class ScriptedRecord {
 
     private void addExchange(double time, String user, String route, JsonNode request, int status, JsonNode reply) {
         String[] parts = route.split(" ", 2);
-        addObservation(new Exchange(
+        addObservation(new RecordedExchange(
                 toNanos(time),
                 toNanos(time + LATENCY_SECONDS),
                 "r1",
@@ -250,11 +251,11 @@ final class ScriptedRecord {
     /** Adds an attempt of the one command that has no {@code requestId} and no decision. */
     void addCommandAttempt(long sendNs, long receiveNs, String replica, int status) {
         ObjectNode body = JsonFiles.createObject();
-        addObservation(
-                new Exchange(sendNs, receiveNs, replica, "operator1", "POST", "/v1/commands", body, status, body));
+        addObservation(new RecordedExchange(
+                sendNs, receiveNs, replica, "operator1", "POST", "/v1/commands", body, status, body));
     }
 
-    void addObservation(Observation observation) {
+    void addObservation(RecordedObservation observation) {
         observations.add(observation);
     }
 

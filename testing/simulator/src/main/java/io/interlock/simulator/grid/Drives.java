@@ -1,7 +1,7 @@
 package io.interlock.simulator.grid;
 
 import io.interlock.core.model.SwitchKind;
-import io.interlock.physics.AccidentKind;
+import io.interlock.generator.physics.AccidentKind;
 import io.interlock.protocol.simulator.ControlMessages.Accident;
 import io.interlock.protocol.simulator.ControlMessages.Accidents;
 import io.interlock.protocol.simulator.ControlMessages.Indication;

@@ -2,7 +2,7 @@ package io.interlock.simulator.grid;
 
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
-import io.interlock.physics.Outages;
+import io.interlock.generator.physics.Outages;
 import io.interlock.protocol.simulator.ControlMessages.Accidents;
 import io.interlock.protocol.simulator.ControlMessages.Counters;
 import io.interlock.protocol.simulator.ControlMessages.DeviceState;

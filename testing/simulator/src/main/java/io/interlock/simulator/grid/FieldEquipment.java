@@ -1,7 +1,7 @@
 package io.interlock.simulator.grid;
 
 import io.interlock.core.model.Position;
-import io.interlock.physics.PhysicalGrid;
+import io.interlock.generator.physics.PhysicalGrid;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
 import io.interlock.protocol.station.StationProtocol;
 import io.interlock.protocol.station.SwitchState;

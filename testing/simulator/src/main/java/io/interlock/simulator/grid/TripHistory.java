@@ -1,6 +1,6 @@
 package io.interlock.simulator.grid;
 
-import io.interlock.physics.PhysicalGrid;
+import io.interlock.generator.physics.PhysicalGrid;
 import io.interlock.protocol.simulator.ControlMessages.Trip;
 import io.interlock.simulator.grid.PointCatalog.Device;
 import java.util.ArrayDeque;

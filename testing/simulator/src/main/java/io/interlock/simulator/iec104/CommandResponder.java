@@ -42,13 +42,13 @@ final class CommandResponder {
     private long executeCount;
     private boolean isClockSet;
 
-    private record Selection(GatewayConnection connection, PointAddress point, int address, int state) {
+    private record Selection(MasterConnection connection, PointAddress point, int address, int state) {
         boolean hasState(boolean isClose) {
             return state == point.commandType().encodeState(isClose);
         }
     }
 
-    private record Operation(GatewayConnection connection, Asdu request) {}
+    private record Operation(MasterConnection connection, Asdu request) {}
 
     CommandResponder(
             Station station, StationAddresses addresses, Set<OutstationBehavior> behaviors, InstantSource wallClock) {
@@ -66,7 +66,7 @@ final class CommandResponder {
         isClockSet = true;
     }
 
-    void answerCommand(GatewayConnection connection, Asdu request) {
+    void answerCommand(MasterConnection connection, Asdu request) {
         InformationObject object = request.objects().getFirst();
         boolean hasTimeTag = request.type().hasTimeTag();
         if (hasTimeTag == behaviors.contains(OutstationBehavior.UNTAGGED_COMMANDS)) {
@@ -98,7 +98,7 @@ final class CommandResponder {
         }
     }
 
-    void cancelSelection(GatewayConnection connection) {
+    void cancelSelection(MasterConnection connection) {
         if (selection != null && selection.connection().equals(connection)) {
             selection = null;
         }

@@ -38,7 +38,7 @@ public final class Iec104StationDriver implements ProtocolDriver {
     private final AsduPacker queuedEvents = new AsduPacker();
     private final EventQueue stationEvents = new EventQueue();
     private final ReplyCache stationCache = new ReplyCache(STATION_CACHE_LIFETIME_NS);
-    private final List<GatewayConnection> connections = new ArrayList<>();
+    private final List<MasterConnection> connections = new ArrayList<>();
     private final Map<Integer, Cancellable> hiddenTravelTimers = new HashMap<>();
     private final Cancellable listener;
     private boolean isClosed;
@@ -64,8 +64,8 @@ public final class Iec104StationDriver implements ProtocolDriver {
                 listenAddress,
                 LinkLayer.FRAMING,
                 () -> hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)
-                        ? new GatewayConnection(station, this, image, commands, stationEvents, stationCache)
-                        : new GatewayConnection(
+                        ? new MasterConnection(station, this, image, commands, stationEvents, stationCache)
+                        : new MasterConnection(
                                 station,
                                 this,
                                 image,
@@ -99,8 +99,8 @@ public final class Iec104StationDriver implements ProtocolDriver {
     @Override
     public boolean flushUpdates() {
         List<byte[]> events = queuedEvents.drainAsdus(Cause.SPONTANEOUS);
-        List<GatewayConnection> activeConnections =
-                connections.stream().filter(GatewayConnection::isActive).toList();
+        List<MasterConnection> activeConnections =
+                connections.stream().filter(MasterConnection::isActive).toList();
         activeConnections.forEach(connection -> events.forEach(connection::queueEvent));
         if (activeConnections.isEmpty() && hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
             events.forEach(stationEvents::addEvent);
@@ -115,7 +115,7 @@ public final class Iec104StationDriver implements ProtocolDriver {
 
     @Override
     public void dropLinks(@Nullable String gatewayId) {
-        for (GatewayConnection connection : List.copyOf(connections)) {
+        for (MasterConnection connection : List.copyOf(connections)) {
             if (gatewayId == null || gatewayId.equals(connection.getGatewayId())) {
                 connection.onClose("the station dropped the link");
             }
@@ -142,19 +142,19 @@ public final class Iec104StationDriver implements ProtocolDriver {
         }
     }
 
-    void activateConnection(GatewayConnection started) {
+    void activateConnection(MasterConnection started) {
         if (hasBehavior(OutstationBehavior.SINGLE_ACTIVE_CONNECTION)
                 || hasBehavior(OutstationBehavior.STATION_WIDE_CACHE)) {
-            connections.stream().filter(other -> !other.equals(started)).forEach(GatewayConnection::deactivate);
+            connections.stream().filter(other -> !other.equals(started)).forEach(MasterConnection::deactivate);
         }
     }
 
     /** Returns false if the station stopped during the handshake of {@code connection}. */
-    boolean addConnection(GatewayConnection connection) {
+    boolean addConnection(MasterConnection connection) {
         return !isClosed && connections.add(connection);
     }
 
-    void removeConnection(GatewayConnection connection) {
+    void removeConnection(MasterConnection connection) {
         connections.remove(connection);
     }
 

@@ -2,7 +2,7 @@ package io.interlock.simulator.recording;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import io.interlock.physics.AccidentKind;
+import io.interlock.generator.physics.AccidentKind;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
 
 /** Something that happened in the field. The listener that receives it supplies the time. */

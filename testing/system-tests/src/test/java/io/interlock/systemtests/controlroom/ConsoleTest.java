@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.codec.Json;
 import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.Programs;

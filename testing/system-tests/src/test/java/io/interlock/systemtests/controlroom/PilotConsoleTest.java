@@ -3,7 +3,7 @@ package io.interlock.systemtests.controlroom;
 import static io.interlock.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.generator.GridGenerator;
+import io.interlock.generator.GridGenerator;
 import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.TestCluster;
 import java.io.IOException;

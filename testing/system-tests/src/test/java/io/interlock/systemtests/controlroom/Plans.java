@@ -9,14 +9,14 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.StationLink;
-import io.interlock.core.kernel.network.Reading;
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.PlanRequest;
-import io.interlock.core.schedule.ScheduleStep;
-import io.interlock.core.state.log.PermitRecord.Delivery;
+import io.interlock.core.api.schedule.Plan;
+import io.interlock.core.api.schedule.PlanRequest;
+import io.interlock.core.api.schedule.ScheduleStep;
+import io.interlock.core.api.telemetry.OperatingTimes;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -81,7 +81,7 @@ final class Plans {
         assertThat(decision.outcome()).as("%s", decision).isEqualTo(Outcome.DISPATCHED);
         Permit permit = session.awaitFieldResult(decision.permitId()).join();
         if (permit.state() == PermitState.FAILED
-                && NANOSECONDS.toMillis(System.nanoTime() - startNs) > Delivery.WINDOW_MS) {
+                && NANOSECONDS.toMillis(System.nanoTime() - startNs) > OperatingTimes.DELIVERY_WINDOW_MS) {
             return Optional.of(permit);
         }
         assertThat(permit.state()).as("%s", permit).isEqualTo(PermitState.COMPLETED);

@@ -6,10 +6,10 @@ import static io.interlock.systemtests.controlroom.Plans.runPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.client.Session;
-import io.interlock.core.generator.GridGenerator;
+import io.interlock.core.api.schedule.Plan;
+import io.interlock.core.api.schedule.PlanRequest;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.PlanRequest;
+import io.interlock.generator.GridGenerator;
 import io.interlock.systemtests.harness.ClusterLogReporter;
 import io.interlock.systemtests.harness.TestCluster;
 import io.interlock.workload.SimulatorClient;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.client.Session;
 import io.interlock.core.api.AdminAction;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.kernel.rules.RuleMode;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleMode;
 import io.interlock.core.model.Action;
 import org.junit.jupiter.api.Test;
 

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.client.Session;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.WhatIfRequest;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
-import io.interlock.core.rules.Reason;
 
 /** Steps and assertions that the promise tests share. */
 final class Commands {

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.interlock.client.Session;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.protocol.codec.FileAccess;
 import io.interlock.systemtests.harness.Cli;
 import io.interlock.systemtests.harness.ClusterLogReporter;

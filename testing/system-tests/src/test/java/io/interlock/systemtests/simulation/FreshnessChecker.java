@@ -2,8 +2,8 @@ package io.interlock.systemtests.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.Resource;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.state.InterlockState;
 import io.interlock.protocol.simulator.ControlMessages;
 import io.interlock.simulator.recording.FieldEvent;

@@ -4,7 +4,7 @@ import static io.interlock.core.model.Position.CLOSED;
 import static io.interlock.core.model.Position.OPEN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.gateway.Gateway;

@@ -3,7 +3,7 @@ package io.interlock.systemtests.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.protocol.codec.Json;
 import io.interlock.systemtests.harness.Cli;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.interlock.workload.bench;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Reason;
 import io.interlock.core.api.Request;
-import io.interlock.core.rules.Reason;
 import io.interlock.workload.bench.BenchReport.Latencies;
 import io.interlock.workload.bench.BenchReport.Latency;
 import io.interlock.workload.bench.BenchReport.Outcomes;

@@ -1,7 +1,7 @@
 package io.interlock.workload.demo;
 
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.rules.Reason;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;

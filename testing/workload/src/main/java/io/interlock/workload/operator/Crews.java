@@ -4,7 +4,7 @@ import io.interlock.client.Session;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
-import io.interlock.storm.Storm;
+import io.interlock.generator.storm.Storm;
 import io.interlock.workload.Batches;
 import io.interlock.workload.operator.TimedExchange.Purpose;
 import java.util.HashSet;

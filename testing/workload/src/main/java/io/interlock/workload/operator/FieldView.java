@@ -3,7 +3,7 @@ package io.interlock.workload.operator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.Position;
-import io.interlock.physics.PhysicalGrid;
+import io.interlock.generator.physics.PhysicalGrid;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

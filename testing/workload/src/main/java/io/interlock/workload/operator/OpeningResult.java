@@ -2,8 +2,8 @@ package io.interlock.workload.operator;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.rules.Reason;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 
 /** The answer to one request for an emergency opening. */
 public enum OpeningResult {

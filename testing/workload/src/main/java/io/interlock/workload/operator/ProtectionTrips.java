@@ -1,10 +1,10 @@
 package io.interlock.workload.operator;
 
 import io.interlock.core.model.ModelDefinition.Branch;
-import io.interlock.physics.Outages;
+import io.interlock.generator.physics.Outages;
+import io.interlock.generator.storm.Storm;
 import io.interlock.protocol.simulator.ControlMessages.DeviceUpdate;
 import io.interlock.protocol.simulator.ControlMessages.Indication;
-import io.interlock.storm.Storm;
 import io.interlock.workload.SimulatorClient;
 import java.util.List;
 import java.util.random.RandomGenerator;

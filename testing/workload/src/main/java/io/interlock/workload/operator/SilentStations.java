@@ -1,7 +1,7 @@
 package io.interlock.workload.operator;
 
+import io.interlock.generator.storm.Storm;
 import io.interlock.protocol.simulator.ControlMessages.StationUpdate;
-import io.interlock.storm.Storm;
 import io.interlock.workload.SimulatorClient;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

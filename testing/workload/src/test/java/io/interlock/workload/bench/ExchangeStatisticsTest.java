@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
-import io.interlock.core.rules.Reason;
 import io.interlock.workload.bench.BenchReport.Latency;
 import io.interlock.workload.operator.TimedExchange;
 import java.util.List;

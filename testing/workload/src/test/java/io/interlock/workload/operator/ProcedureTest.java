@@ -4,9 +4,9 @@ import static io.interlock.core.model.Position.CLOSED;
 import static io.interlock.core.model.Position.OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.generator.GridGenerator;
 import io.interlock.workload.operator.Procedure.Step;
 import java.util.ArrayList;
 import java.util.Comparator;

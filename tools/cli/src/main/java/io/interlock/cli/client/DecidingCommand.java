@@ -7,7 +7,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
-import io.interlock.core.rules.Reason;
+import io.interlock.core.api.Reason;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

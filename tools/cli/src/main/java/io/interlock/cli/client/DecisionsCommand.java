@@ -10,7 +10,7 @@ import io.interlock.core.api.Decision;
 import io.interlock.core.api.DecisionPage;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
-import io.interlock.core.rules.Reason;
+import io.interlock.core.api.Reason;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;

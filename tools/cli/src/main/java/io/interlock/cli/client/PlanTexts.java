@@ -1,11 +1,11 @@
 package io.interlock.cli.client;
 
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.schedule.Plan;
+import io.interlock.core.api.schedule.Remedy;
+import io.interlock.core.api.schedule.ScheduleStep;
+import io.interlock.core.api.schedule.SupplyPlan;
 import io.interlock.core.model.Action;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.Remedy;
-import io.interlock.core.schedule.ScheduleStep;
-import io.interlock.core.schedule.SupplyPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

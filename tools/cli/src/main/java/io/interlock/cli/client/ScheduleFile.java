@@ -1,6 +1,6 @@
 package io.interlock.cli.client;
 
-import io.interlock.core.schedule.Schedule;
+import io.interlock.core.api.schedule.Schedule;
 import io.interlock.protocol.codec.FileAccess;
 import io.interlock.protocol.codec.ScheduleFiles;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package io.interlock.cli.client;
 
 import io.interlock.core.api.AdminChange;
+import io.interlock.core.api.Certainty;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.topology.Certainty;
-import io.interlock.core.topology.SectionColor;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.SectionColor;
 import io.interlock.protocol.codec.AdminActionTexts;
 import java.util.ArrayList;
 import java.util.List;

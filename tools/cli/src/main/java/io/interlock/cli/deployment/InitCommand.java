@@ -5,7 +5,7 @@ import io.interlock.cli.Subcommand;
 import io.interlock.client.ClusterFile;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Role;
-import io.interlock.core.kernel.rules.RuleModes;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.deployment.ClusterInitializer;
 import io.interlock.deployment.Deployment;

@@ -1,7 +1,7 @@
 package io.interlock.cli.model;
 
-import io.interlock.core.generator.GridGenerator;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.generator.GridGenerator;
 import io.interlock.protocol.codec.ModelFiles;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -20,7 +20,7 @@ import java.util.function.UnaryOperator;
  * Derives, from any formula, the formula "it is true with a device moved, and false with that device unmoved". This
  * turns each rule into its conflict condition, so no rule has conflict code of its own.
  */
-public record Gain(Movement movement) {
+public record Gain(SwitchMovement movement) {
     public Formula deriveFormula(Formula formula) {
         return switch (formula) {
             case Literal literal -> deriveLiteral(literal);
@@ -72,7 +72,7 @@ public record Gain(Movement movement) {
     /** With the device closed, {@code atom} holds if {@link #avoidsDevice} or this formula does. */
     private Formula usesDevice(Atom atom) {
         Frame open = atom.frame().withPosition(movement.device(), false);
-        Movement.SidedFormula entersDevice =
+        SwitchMovement.SidedFormula entersDevice =
                 (near, far) -> allOf(not(avoidsDevice(atom, near)), open.connects(atom.start(), near));
         if (movement.isEarthingSwitch()) {
             boolean isTarget = (atom.features() & (movement.isClose() ? EARTH : EARTH | REPORTED_EARTH)) != 0;

@@ -5,6 +5,7 @@ import static io.interlock.core.kernel.network.Feature.HELD_LOAD;
 import static io.interlock.core.kernel.network.Feature.HOLD;
 import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.InseparableNodes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;

@@ -1,5 +1,6 @@
 package io.interlock.core.kernel.network;
 
+import io.interlock.core.api.Reading;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntBidirectionalIterator;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.interlock.core.kernel.network;
 
+import io.interlock.core.api.Reading;
 import java.util.List;
 
 /** Bit flags for all that a rule can read about a point. No flag means: known to be open or dead, without a permit. */

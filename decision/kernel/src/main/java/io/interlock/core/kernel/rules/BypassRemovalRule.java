@@ -13,7 +13,7 @@ import io.interlock.core.kernel.logic.Domain;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.network.Feature;
 
@@ -23,7 +23,7 @@ import io.interlock.core.kernel.network.Feature;
  */
 public record BypassRemovalRule() implements Rule {
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         return movement.isOpening()
                 ? new Formula.Quantifier(
                         false,
@@ -35,7 +35,7 @@ public record BypassRemovalRule() implements Rule {
     }
 
     /** Returns the traveling disconnectors whose bypass may include the device of {@code opening}. */
-    public static Domain getDomain(Movement opening) {
+    public static Domain getDomain(SwitchMovement opening) {
         return new Domain(
                 opening.getFrameBefore().withView(View.SWITCHES_ONLY),
                 opening.node1(),
@@ -44,7 +44,7 @@ public record BypassRemovalRule() implements Rule {
     }
 
     /** Returns the violation for the disconnector {@code device} in one world. */
-    public static Formula newlyLoads(Movement opening, RuleScope scope, int device, Mode mode) {
+    public static Formula newlyLoads(SwitchMovement opening, RuleScope scope, int device, Mode mode) {
         DisconnectorDuty duty =
                 DisconnectorDuty.of(scope, device, opening.getFrameBefore().withMode(mode));
         Frame after = opening.getFrameAfter().withPosition(device, false).withMode(mode);

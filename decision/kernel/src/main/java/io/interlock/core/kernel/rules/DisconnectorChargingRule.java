@@ -6,13 +6,13 @@ import static io.interlock.core.kernel.network.Feature.BRANCH;
 
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.model.SwitchKind;
 
 /** A disconnector moves, one side is energized, and the other reaches only lines or transformers. */
 record DisconnectorChargingRule() implements Rule {
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         if (movement.kind() != SwitchKind.DISCONNECTOR) {
             return Formula.of(false);
         }

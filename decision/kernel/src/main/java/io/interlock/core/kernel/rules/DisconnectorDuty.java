@@ -10,7 +10,7 @@ import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.network.Feature;
 import java.util.function.IntFunction;
@@ -22,7 +22,7 @@ record DisconnectorDuty(int device, int node1, int node2, Frame before) {
                 device, scope.model().getNode1(device), scope.model().getNode2(device), before);
     }
 
-    Formula matchEitherSide(Movement.SidedFormula formula) {
+    Formula matchEitherSide(SwitchMovement.SidedFormula formula) {
         return anyOf(formula.createFormula(node1, node2), formula.createFormula(node2, node1));
     }
 

@@ -15,7 +15,7 @@ import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -26,14 +26,14 @@ import java.util.function.IntFunction;
  */
 public record DisconnectorInTravelRule() implements Rule {
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         return movement.isConnecting()
                 ? anyOf(loadsAdjacentDisconnector(movement, scope), loadsTravelingDisconnector(movement, scope))
                 : Formula.of(false);
     }
 
     /** Returns the violation for the disconnectors that have a fresh in-travel reading. */
-    public static Formula loadsTravelingDisconnector(Movement close, RuleScope scope) {
+    public static Formula loadsTravelingDisconnector(SwitchMovement close, RuleScope scope) {
         Frame before = close.getFrameBefore();
         return matchAnyCurrent(close, current -> {
             IntFunction<Formula> isLoaded = device -> lacksBypassAnd(close, scope, device, current::startsThrough);
@@ -43,7 +43,7 @@ public record DisconnectorInTravelRule() implements Rule {
     }
 
     /** Returns the violation for the unknown disconnectors that a terminal reaches without passing a breaker. */
-    public static Formula loadsAdjacentDisconnector(Movement close, RuleScope scope) {
+    public static Formula loadsAdjacentDisconnector(SwitchMovement close, RuleScope scope) {
         Frame bay = close.getFrameBefore().withView(View.WITHOUT_BREAKERS);
         Formula loadsAny = close.matchEitherSide((near, far) -> {
             Function<DisconnectorDuty, Formula> isLoaded = duty -> allOf(
@@ -61,7 +61,7 @@ public record DisconnectorInTravelRule() implements Rule {
         return true;
     }
 
-    private static Formula matchAnyCurrent(Movement close, Function<Current, Formula> formula) {
+    private static Formula matchAnyCurrent(SwitchMovement close, Function<Current, Formula> formula) {
         return close.matchEitherSide((fed, feeding) -> anyOf(
                 formula.apply(new Current(fed, feeding, VOLTAGE)),
                 formula.apply(new Current(fed, feeding, SOURCE | LOAD))));
@@ -69,7 +69,7 @@ public record DisconnectorInTravelRule() implements Rule {
 
     /** {@code current} implies that each side of the disconnector has an infeed after the close. */
     private static Formula lacksBypassAnd(
-            Movement close, RuleScope scope, int device, Function<DisconnectorDuty, Formula> current) {
+            SwitchMovement close, RuleScope scope, int device, Function<DisconnectorDuty, Formula> current) {
         DisconnectorDuty duty = DisconnectorDuty.of(scope, device, close.getFrameBefore());
         Frame after = close.getFrameAfter().withPosition(device, false);
         Formula hasInfeeds = allOf(after.reaches(duty.node1(), INFEED), after.reaches(duty.node2(), INFEED));

@@ -4,13 +4,13 @@ import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.not;
 
 import io.interlock.core.kernel.logic.Formula;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.model.SwitchKind;
 
 /** A disconnector moves, it has no bypass, one side is energized, and the other reaches a source or load. */
 record DisconnectorUnderLoadRule() implements Rule {
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         if (movement.kind() != SwitchKind.DISCONNECTOR) {
             return Formula.of(false);
         }

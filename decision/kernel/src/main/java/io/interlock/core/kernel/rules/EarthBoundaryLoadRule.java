@@ -3,13 +3,13 @@ package io.interlock.core.kernel.rules;
 import static io.interlock.core.kernel.network.Feature.LOAD;
 
 import io.interlock.core.kernel.logic.Formula;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 
 /** An earthing switch closes on a load that no switch in the model can separate from it. */
 record EarthBoundaryLoadRule() implements Rule {
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         return movement.isEarthing()
                 ? movement.getFrameBefore()
                         .withView(View.WITHOUT_SWITCHES)

@@ -8,7 +8,7 @@ import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.model.SwitchKind;
 
@@ -18,7 +18,7 @@ import io.interlock.core.model.SwitchKind;
  */
 record EarthNotIsolatedRule() implements Rule {
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         Frame zone = movement.getFrameBefore().withView(View.ISOLATION);
         if (movement.isEarthing()) {
             int node = movement.node1();

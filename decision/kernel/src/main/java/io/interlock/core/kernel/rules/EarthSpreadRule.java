@@ -6,13 +6,13 @@ import static io.interlock.core.kernel.network.Feature.EARTH;
 
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 
 /** A close joins an earthed side to one that is not. */
 record EarthSpreadRule() implements Rule {
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         if (!movement.isConnecting()) {
             return Formula.of(false);
         }

@@ -7,7 +7,7 @@ import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 
 /**
@@ -16,7 +16,7 @@ import io.interlock.core.kernel.logic.View;
  */
 record EnergizeEarthedRule() implements Rule {
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         if (!movement.isConnecting()) {
             return Formula.of(false);
         }

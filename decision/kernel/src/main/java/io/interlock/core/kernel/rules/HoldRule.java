@@ -14,7 +14,7 @@ import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
@@ -29,7 +29,7 @@ import java.util.function.IntFunction;
 record HoldRule() implements Rule {
     /** An opening must separate them for every value of the unknown readings, and only a certain source excuses it. */
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         if (movement.isOpening()) {
             return separatesEarth(movement, scope, Mode.UNKNOWN_INACTIVE, Mode.UNKNOWN_ACTIVE);
         }
@@ -55,14 +55,14 @@ record HoldRule() implements Rule {
     }
 
     @Override
-    public Formula defineEndangerment(Movement movement, RuleScope scope) {
+    public Formula defineEndangerment(SwitchMovement movement, RuleScope scope) {
         return movement.isOpening()
                 ? separatesEarth(movement, scope, Mode.WORLD, Mode.WORLD)
                 : defineViolation(movement, scope);
     }
 
     /** The paths to the hold and the earth exist in mode {@code lower}, and none between them in {@code upper}. */
-    private static Formula separatesEarth(Movement opening, RuleScope scope, Mode lower, Mode upper) {
+    private static Formula separatesEarth(SwitchMovement opening, RuleScope scope, Mode lower, Mode upper) {
         Frame after = opening.getFrameAfter().withMode(lower);
         return allOf(
                 not(after.reaches(opening.node1(), SOURCE)),
@@ -72,7 +72,7 @@ record HoldRule() implements Rule {
                 not(after.withMode(upper).connects(opening.node1(), opening.node2())));
     }
 
-    private static Formula removesEarth(Movement movement, RuleScope scope) {
+    private static Formula removesEarth(SwitchMovement movement, RuleScope scope) {
         Frame after = movement.getFrameAfter();
         Frame zone = movement.getFrameBefore().withView(View.ISOLATION);
         return movement.isEarthingSwitch()

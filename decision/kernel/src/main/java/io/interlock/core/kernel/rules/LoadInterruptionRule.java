@@ -11,7 +11,7 @@ import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 
 /**
  * An opening de-energizes a customer for every value of the unknown readings; or the customer is energized and connected
@@ -19,7 +19,7 @@ import io.interlock.core.kernel.logic.Movement;
  */
 record LoadInterruptionRule() implements Rule {
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         if (!movement.isOpening()) {
             return Formula.of(false);
         }

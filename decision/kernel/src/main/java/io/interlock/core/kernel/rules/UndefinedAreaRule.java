@@ -11,24 +11,24 @@ import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import java.util.function.Function;
 
 /** A close has a terminal whose color is UNDEFINED, or only POSSIBLE. */
 record UndefinedAreaRule() implements Rule {
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         return hasUndefinedTerminal(movement, Mode.CERTAIN, Mode.POSSIBLE);
     }
 
     /** The readings contradict each other, or permits alone make the color POSSIBLE. */
     @Override
-    public Formula defineKnownViolation(Movement movement, RuleScope scope) {
+    public Formula defineKnownViolation(SwitchMovement movement, RuleScope scope) {
         return hasUndefinedTerminal(movement, Mode.PERMITS_INACTIVE, Mode.PERMITS_ACTIVE);
     }
 
-    private static Formula hasUndefinedTerminal(Movement movement, Mode lower, Mode upper) {
+    private static Formula hasUndefinedTerminal(SwitchMovement movement, Mode lower, Mode upper) {
         if (!movement.isClose()) {
             return Formula.of(false);
         }

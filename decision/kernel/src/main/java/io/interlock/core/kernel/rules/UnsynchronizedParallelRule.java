@@ -6,13 +6,13 @@ import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Movement;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 
 /** A close that no synchro-check relay supervises joins two energized sides that are not synchronous. */
 record UnsynchronizedParallelRule() implements Rule {
     @Override
-    public Formula defineViolation(Movement movement, RuleScope scope) {
+    public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
         if (!movement.isConnecting() || movement.isSupervised()) {
             return Formula.of(false);
         }

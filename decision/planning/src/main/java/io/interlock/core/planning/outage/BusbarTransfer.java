@@ -2,7 +2,7 @@ package io.interlock.core.planning.outage;
 
 import io.interlock.core.model.Action;
 import io.interlock.core.planning.PlanBuilder;
-import io.interlock.core.study.NodeGraph;
+import io.interlock.core.planning.study.NodeGraph;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Set;
 import java.util.stream.IntStream;

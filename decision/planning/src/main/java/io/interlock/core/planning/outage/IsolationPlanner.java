@@ -1,18 +1,18 @@
 package io.interlock.core.planning.outage;
 
+import io.interlock.core.api.Certainty;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.PlanMinimizer;
 import io.interlock.core.planning.Sequences;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.Study;
-import io.interlock.core.topology.Certainty;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.Study;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;

@@ -1,6 +1,6 @@
 package io.interlock.core.planning.outage;
 
-import io.interlock.core.study.NodeGraph;
+import io.interlock.core.planning.study.NodeGraph;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;

@@ -1,7 +1,11 @@
 package io.interlock.core.planning.outage;
 
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RejectedException;
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.api.schedule.Plan;
+import io.interlock.core.api.schedule.PlanNote;
+import io.interlock.core.api.schedule.PlanRequest;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
@@ -9,10 +13,6 @@ import io.interlock.core.planning.NoteList;
 import io.interlock.core.planning.PlanAssembler;
 import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.PlannedStep;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.schedule.PlanRequest;
 import io.interlock.core.state.InterlockState;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.interlock.core.planning.outage;
 
+import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.model.Action;
 import io.interlock.core.planning.NoteList;
 import io.interlock.core.planning.PlanBuilder;
@@ -7,8 +8,7 @@ import io.interlock.core.planning.PlanMinimizer;
 import io.interlock.core.planning.PlannedStep;
 import io.interlock.core.planning.Restrictions;
 import io.interlock.core.planning.Sequences;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.study.NodeGraph;
+import io.interlock.core.planning.study.NodeGraph;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;

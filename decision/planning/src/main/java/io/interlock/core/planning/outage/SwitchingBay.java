@@ -1,9 +1,9 @@
 package io.interlock.core.planning.outage;
 
 import io.interlock.core.planning.Sequences;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.RouteSearch;
-import io.interlock.core.study.Study;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.RouteSearch;
+import io.interlock.core.planning.study.Study;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;

@@ -1,7 +1,9 @@
 package io.interlock.core.planning.remedy;
 
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
@@ -11,13 +13,11 @@ import io.interlock.core.planning.Restrictions;
 import io.interlock.core.planning.Sequences;
 import io.interlock.core.planning.outage.IsolationPlanner;
 import io.interlock.core.planning.outage.OutageEquipment;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.RouteSearch;
+import io.interlock.core.planning.study.Study;
 import io.interlock.core.planning.supply.Blockers;
 import io.interlock.core.planning.supply.Sectionalizer;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.RouteSearch;
-import io.interlock.core.study.Study;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;

@@ -1,13 +1,13 @@
 package io.interlock.core.planning.remedy;
 
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Tag;
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.api.schedule.PlanNote;
+import io.interlock.core.api.schedule.PlanNote.Kind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.planning.NoteList;
 import io.interlock.core.planning.PlanBuilder;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.schedule.PlanNote.Kind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.LinkedHashSet;

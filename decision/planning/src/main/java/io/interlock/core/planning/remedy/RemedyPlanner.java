@@ -1,12 +1,12 @@
 package io.interlock.core.planning.remedy;
 
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.schedule.PlanNote;
+import io.interlock.core.api.schedule.Remedy;
+import io.interlock.core.api.schedule.RemedyRequest;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.planning.PlanAssembler;
 import io.interlock.core.planning.PlanBuilder;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.schedule.Remedy;
-import io.interlock.core.schedule.RemedyRequest;
 import io.interlock.core.state.InterlockState;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.interlock.core.planning.supply;
 
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
+import io.interlock.core.api.schedule.SupplyPlan.Cause;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.Restrictions;
-import io.interlock.core.schedule.SupplyPlan.Cause;
-import io.interlock.core.study.NodeGraph;
+import io.interlock.core.planning.study.NodeGraph;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;

@@ -1,16 +1,16 @@
 package io.interlock.core.planning.supply;
 
-import io.interlock.core.kernel.rules.ReasonCode;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.PlanMinimizer;
 import io.interlock.core.planning.Sequences;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.RouteSearch;
-import io.interlock.core.study.RouteSearch.Hop;
-import io.interlock.core.study.Study;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.RouteSearch;
+import io.interlock.core.planning.study.RouteSearch.Hop;
+import io.interlock.core.planning.study.Study;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;

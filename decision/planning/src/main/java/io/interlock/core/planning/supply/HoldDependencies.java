@@ -2,8 +2,8 @@ package io.interlock.core.planning.supply;
 
 import io.interlock.core.api.TagKind;
 import io.interlock.core.planning.Restrictions;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.Study;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.Study;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;

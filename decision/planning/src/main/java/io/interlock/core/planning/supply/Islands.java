@@ -3,8 +3,8 @@ package io.interlock.core.planning.supply;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.planning.PlannedStep;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.Study;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.Study;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 

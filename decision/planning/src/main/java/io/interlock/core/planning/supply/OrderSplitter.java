@@ -1,12 +1,12 @@
 package io.interlock.core.planning.supply;
 
+import io.interlock.core.api.schedule.SupplyPlan.PlannedOrder;
+import io.interlock.core.api.schedule.SupplyPlan.Purpose;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.planning.PlannedStep;
 import io.interlock.core.planning.Restrictions;
-import io.interlock.core.schedule.SupplyPlan.PlannedOrder;
-import io.interlock.core.schedule.SupplyPlan.Purpose;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.Study;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.Study;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

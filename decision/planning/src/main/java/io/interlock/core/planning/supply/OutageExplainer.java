@@ -1,12 +1,12 @@
 package io.interlock.core.planning.supply;
 
+import io.interlock.core.api.schedule.SupplyPlan;
+import io.interlock.core.api.schedule.SupplyPlan.Cause;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.planning.PlanBuilder;
-import io.interlock.core.schedule.SupplyPlan;
-import io.interlock.core.schedule.SupplyPlan.Cause;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.RouteSearch;
-import io.interlock.core.study.RouteSearch.Hop;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.RouteSearch;
+import io.interlock.core.planning.study.RouteSearch.Hop;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;

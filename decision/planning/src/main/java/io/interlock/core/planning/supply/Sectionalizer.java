@@ -5,7 +5,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.PlanMinimizer;
 import io.interlock.core.planning.Sequences;
-import io.interlock.core.study.NodeGraph;
+import io.interlock.core.planning.study.NodeGraph;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;

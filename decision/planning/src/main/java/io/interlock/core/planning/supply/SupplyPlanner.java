@@ -1,19 +1,19 @@
 package io.interlock.core.planning.supply;
 
 import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.schedule.PlanNote;
+import io.interlock.core.api.schedule.SupplyPlan;
+import io.interlock.core.api.schedule.SupplyPlan.Purpose;
+import io.interlock.core.api.schedule.SupplyRequest;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.planning.NoteList;
 import io.interlock.core.planning.PlanBuilder;
 import io.interlock.core.planning.SideEffects;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.schedule.SupplyPlan;
-import io.interlock.core.schedule.SupplyPlan.Purpose;
-import io.interlock.core.schedule.SupplyRequest;
+import io.interlock.core.planning.study.NodeGraph;
+import io.interlock.core.planning.study.RouteSearch;
+import io.interlock.core.planning.study.RouteSearch.Hop;
+import io.interlock.core.planning.study.Study;
 import io.interlock.core.state.InterlockState;
-import io.interlock.core.study.NodeGraph;
-import io.interlock.core.study.RouteSearch;
-import io.interlock.core.study.RouteSearch.Hop;
-import io.interlock.core.study.Study;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;

@@ -3,8 +3,8 @@ package io.interlock.core.planning.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Decision;
-import io.interlock.core.schedule.SupplyPlan;
-import io.interlock.core.schedule.SupplyPlan.PlannedOrder;
+import io.interlock.core.api.schedule.SupplyPlan;
+import io.interlock.core.api.schedule.SupplyPlan.PlannedOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

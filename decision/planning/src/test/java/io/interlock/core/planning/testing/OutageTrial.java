@@ -1,21 +1,21 @@
 package io.interlock.core.planning.testing;
 
-import static io.interlock.core.schedule.PlanRequest.Goal.ISOLATE_AND_EARTH;
-import static io.interlock.core.schedule.PlanRequest.Goal.RESTORE;
+import static io.interlock.core.api.schedule.PlanRequest.Goal.ISOLATE_AND_EARTH;
+import static io.interlock.core.api.schedule.PlanRequest.Goal.RESTORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
+import io.interlock.core.api.schedule.Plan;
+import io.interlock.core.api.schedule.PlanNote;
+import io.interlock.core.api.schedule.PlanRequest;
+import io.interlock.core.api.schedule.ScheduleStep;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.rules.ReasonCode;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.schedule.Plan;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.schedule.PlanRequest;
-import io.interlock.core.schedule.ScheduleStep;
-import io.interlock.core.study.Study;
+import io.interlock.core.planning.study.Study;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.interlock.core.planning.testing;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.Tag;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.Position;

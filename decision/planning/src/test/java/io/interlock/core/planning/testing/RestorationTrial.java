@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
+import io.interlock.core.api.schedule.PlanNote;
+import io.interlock.core.api.schedule.SupplyPlan;
+import io.interlock.core.api.schedule.SupplyRequest;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.planning.supply.SupplyPlanner;
-import io.interlock.core.schedule.PlanNote;
-import io.interlock.core.schedule.SupplyPlan;
-import io.interlock.core.schedule.SupplyRequest;
-import io.interlock.core.telemetry.PointValue;
-import io.interlock.storm.Storm;
+import io.interlock.generator.storm.Storm;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

@@ -1,9 +1,9 @@
 package io.interlock.core.state.log;
 
 import io.interlock.core.api.Permit;
-import io.interlock.core.rules.Reason;
-import io.interlock.core.telemetry.FieldCommand;
-import io.interlock.core.topology.SectionSet;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.prover.topology.SectionSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +25,7 @@ public record PermitRecord(
      * @param deadlineBoundMs an upper bound on the real time from the dispatch to the station's deadline
      * @param operatingTimeMs the longest time from the station's acceptance to the end of the movement
      */
-    public record Delivery(FieldCommand command, long deadlineBoundMs, long operatingTimeMs) {
-        /** The time that a command has to reach its station. */
-        public static final long WINDOW_MS = 2_000;
-    }
+    public record Delivery(FieldCommand command, long deadlineBoundMs, long operatingTimeMs) {}
 
     public PermitRecord withPermit(Permit newPermit) {
         return new PermitRecord(newPermit, affectedSections, overriddenReasons, delivery);

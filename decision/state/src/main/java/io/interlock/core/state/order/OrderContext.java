@@ -5,7 +5,7 @@ import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.User;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyState;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the replicated state that orders depend on. */

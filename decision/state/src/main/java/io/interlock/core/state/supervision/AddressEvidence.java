@@ -1,9 +1,9 @@
 package io.interlock.core.state.supervision;
 
+import io.interlock.core.api.telemetry.ObjectEvent;
+import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.model.Action;
-import io.interlock.core.telemetry.ObjectEvent;
-import io.interlock.core.telemetry.StationSetup;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -5,16 +5,15 @@ import io.interlock.core.api.Movement;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.PointVerification;
-import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.telemetry.OperatingTimes;
+import io.interlock.core.api.telemetry.RelayedCommand;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
-import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.supervision.AddressEvidence.Suspicion;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.Transaction;
-import io.interlock.core.telemetry.OperatingTimes;
-import io.interlock.core.telemetry.RelayedCommand;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -201,7 +200,7 @@ final class AddressMonitor {
 
     private long computeOperatingWindowMs(AwaitedCommand command) {
         int device = model.getPoints().requireIndex(command.device());
-        return PermitRecord.Delivery.WINDOW_MS
+        return OperatingTimes.DELIVERY_WINDOW_MS
                 + tables.stations().getStream(model.getPointStation(device)).maxCommandDelayMs()
                 + OperatingTimes.computeOperatingTimeMs(model.getSwitchKind(device), command.synchronize());
     }

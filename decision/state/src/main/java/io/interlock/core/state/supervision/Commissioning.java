@@ -2,8 +2,8 @@ package io.interlock.core.state.supervision;
 
 import io.interlock.core.api.PointVerification;
 import io.interlock.core.api.StationCommissioning;
+import io.interlock.core.api.telemetry.StationSetup;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.telemetry.StationSetup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

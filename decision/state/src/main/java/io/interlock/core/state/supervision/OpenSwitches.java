@@ -2,8 +2,8 @@ package io.interlock.core.state.supervision;
 
 import io.interlock.core.api.Movement;
 import io.interlock.core.api.OpenSwitch;
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.SwitchRelease;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;

@@ -1,7 +1,7 @@
 package io.interlock.core.state.supervision;
 
 import io.interlock.core.api.Movement;
-import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.api.Reading;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package io.interlock.core.state.supervision;
 
-import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.table.ModelMigration;

@@ -3,7 +3,7 @@ package io.interlock.core.state.supervision;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.AlarmCode;
-import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.state.log.AlarmChange;

@@ -1,10 +1,10 @@
 package io.interlock.core.state.table;
 
-import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyState;
 import java.util.Arrays;
 import java.util.BitSet;
 

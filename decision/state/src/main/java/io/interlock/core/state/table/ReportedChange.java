@@ -1,7 +1,7 @@
 package io.interlock.core.state.table;
 
-import io.interlock.core.kernel.network.Reading;
-import io.interlock.core.telemetry.StationReport;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.telemetry.StationReport;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the value that a station reports for {@code point}. {@code watermark} is the last one before it. */

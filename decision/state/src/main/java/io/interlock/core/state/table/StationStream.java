@@ -2,8 +2,8 @@ package io.interlock.core.state.table;
 
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.StationLink.Status;
+import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.format.SinceLevel;
-import io.interlock.core.telemetry.StationReport.Watermark;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

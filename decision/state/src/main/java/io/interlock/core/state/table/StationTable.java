@@ -1,11 +1,11 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.StationLink.Status;
-import io.interlock.core.kernel.network.Reading;
+import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.telemetry.StationReport.Watermark;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,15 +1,15 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport.CommandReport;
+import io.interlock.core.api.telemetry.StationReport.PointChange;
+import io.interlock.core.api.telemetry.StationReport.Snapshot;
 import io.interlock.core.format.FormatLevel;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.state.log.EntryContent;
-import io.interlock.core.telemetry.PointValue;
-import io.interlock.core.telemetry.StationReport;
-import io.interlock.core.telemetry.StationReport.CommandReport;
-import io.interlock.core.telemetry.StationReport.PointChange;
-import io.interlock.core.telemetry.StationReport.Snapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

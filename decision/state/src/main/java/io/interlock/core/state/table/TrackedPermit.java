@@ -4,14 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.StationLink;
+import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.api.telemetry.OperatingTimes;
+import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.format.SinceLevel;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.state.log.PermitRecord;
 import io.interlock.core.state.log.PermitRecord.Delivery;
-import io.interlock.core.telemetry.FieldCommand;
-import io.interlock.core.telemetry.StationReport;
 
 /**
  * An outstanding permit with its progress in the field.
@@ -56,7 +57,7 @@ public record TrackedPermit(
     /** Returns the log time at which a DISPATCHED command without a result is IN_DOUBT. */
     long getDoubtTimeMs() {
         return timerStartMs
-                + Delivery.WINDOW_MS
+                + OperatingTimes.DELIVERY_WINDOW_MS
                 + StationLink.MAX_AGE_MS
                 + (acknowledged ? getDelivery().operatingTimeMs() : 0);
     }

@@ -1,11 +1,11 @@
 package io.interlock.core.state.table;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.network.OutstandingCommand;
-import io.interlock.core.kernel.network.Reading;
 import io.interlock.core.kernel.network.RetainedReadings.RetainedReading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.topology.TopologyState;
+import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 

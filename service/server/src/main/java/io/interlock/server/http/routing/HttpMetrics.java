@@ -2,8 +2,8 @@ package io.interlock.server.http.routing;
 
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Outcome;
-import io.interlock.core.kernel.rules.ReasonCode;
-import io.interlock.core.rules.Reason;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.protocol.codec.ExtensibleCodes;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;

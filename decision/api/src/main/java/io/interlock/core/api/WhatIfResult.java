@@ -1,0 +1,12 @@
+package io.interlock.core.api;
+
+import java.util.List;
+
+/** The preview of a command. It reserves nothing and is not logged. */
+public record WhatIfResult(
+        Outcome outcome,
+        long networkVersion,
+        List<Reason> reasons,
+        List<String> notes,
+        List<ColorChange> colorChanges,
+        List<String> loadsLost) {}

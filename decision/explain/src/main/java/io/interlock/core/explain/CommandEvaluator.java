@@ -1,0 +1,261 @@
+package io.interlock.core.explain;
+
+import static io.interlock.core.kernel.logic.Formula.allOf;
+import static io.interlock.core.kernel.logic.Formula.not;
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.api.PermitBasis;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.kernel.Authorization;
+import io.interlock.core.kernel.Claim;
+import io.interlock.core.kernel.CommandRequest;
+import io.interlock.core.kernel.Judgment;
+import io.interlock.core.kernel.Prover;
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.SwitchMovement;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.kernel.rules.Rules;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.prover.search.ProofSearch;
+import io.interlock.core.prover.search.Solution;
+import io.interlock.core.prover.topology.CommandEffect;
+import io.interlock.core.prover.topology.Preview;
+import io.interlock.core.prover.topology.SectionSet;
+import io.interlock.core.prover.topology.TopologyState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Lets the kernel judge a command with the help of the prover, and explains the result. Cheap to construct. */
+public final class CommandEvaluator {
+    /** The search steps for one rule, or for all conflicts, beyond those for the size of the grid. See journal/proofs.md. */
+    private static final long BASE_STEP_LIMIT = 600_000;
+
+    private static final long STEPS_PER_NODE = 4;
+
+    /** A check of a logged decision lacks the leader's cached proofs, and is not on the critical path. */
+    private static final long VERIFICATION_LIMIT_FACTOR = 10;
+
+    private final TopologyState state;
+    private final GridModel model;
+    private final RuleModes modes;
+    private final ReasonTexts texts;
+    private final long stepLimit;
+    private final @Nullable Map<ReasonCode, List<Step>> loggedProofs;
+
+    public CommandEvaluator(TopologyState state, RuleModes modes, ReadingAges ages) {
+        this(
+                state,
+                modes,
+                new ReasonTexts(state, ages),
+                BASE_STEP_LIMIT + STEPS_PER_NODE * state.getModel().getNodes().size(),
+                null);
+    }
+
+    private CommandEvaluator(
+            TopologyState state,
+            RuleModes modes,
+            ReasonTexts texts,
+            long stepLimit,
+            @Nullable Map<ReasonCode, List<Step>> loggedProofs) {
+        this.state = state;
+        this.modes = modes;
+        this.texts = texts;
+        this.stepLimit = stepLimit;
+        this.loggedProofs = loggedProofs;
+        model = state.getModel();
+    }
+
+    public CommandEvaluator withStepLimit(long newStepLimit) {
+        return new CommandEvaluator(state, modes, texts, newStepLimit, loggedProofs);
+    }
+
+    /** Returns an evaluator for a logged permit, which proves the command's own rules with {@code proofs} alone. */
+    public CommandEvaluator withLoggedProofs(Map<ReasonCode, List<Step>> proofs) {
+        return new CommandEvaluator(state, modes, texts, VERIFICATION_LIMIT_FACTOR * stepLimit, proofs);
+    }
+
+    /** Checks a new command without an override. */
+    public Verdict checkCommand(Command command) {
+        return checkCommand(command, null);
+    }
+
+    /** Checks a command without an override, and ignores the permit {@code permitId} of its device. */
+    public Verdict checkCommand(Command command, @Nullable String permitId) {
+        return checkRequest(new CommandRequest(command, permitId, Map.of(), modes));
+    }
+
+    /** Checks a new command or a dispatch. The modes of {@code request} must be this evaluator's. */
+    public Verdict checkRequest(CommandRequest request) {
+        Command command = request.command();
+        String permitId = request.permitId();
+        SwitchMovement movement = SwitchMovement.of(model, command);
+        ProofSearch search = new ProofSearch(
+                state.getWorkspace(),
+                stepLimit,
+                rule -> Rules.getMode(modes, rule, model, movement) == RuleMode.LOCKED);
+        if (loggedProofs != null) {
+            search.enableFullPermitProofs();
+        }
+        Prover prover = loggedProofs == null
+                ? state.getProofCache().createProver(request.command(), search)
+                : claim -> selectProof(claim, search, loggedProofs);
+
+        Judgment judgment = state.getKernel().judgeCommand(request, prover);
+        ReasonFactory factory = new ReasonFactory(state, movement, texts, search);
+        if (judgment.deviceRefusal() != null) {
+            return new Verdict(
+                    List.of(factory.explainDevice(judgment.deviceRefusal(), permitId)), null, List.of(), List.of());
+        }
+        List<Reason> reasons = factory.explainViolations(judgment.violations(), modes);
+        Reason conflict = findBlockingConflict(judgment, movement, search, factory);
+        if (conflict != null) {
+            reasons.add(conflict);
+        }
+        // Beside a certain refusal, an undecided finding says nothing.
+        if (loggedProofs == null
+                && reasons.stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED && !reason.undecided())) {
+            reasons.removeIf(Reason::undecided);
+        }
+        Authorization authorization = conflict == null ? judgment.authorization() : null;
+        return new Verdict(
+                List.copyOf(reasons),
+                authorization == null ? null : new Verdict.Approval(authorization, search.getCommandProofs()),
+                conflict == null ? listPreemptions(judgment.conflicts(), search) : List.of(),
+                new CommandNotes(state, movement, texts, search).listNotes(modes, reasons));
+    }
+
+    /** Returns the reasons for which closing an earthing switch at {@code node} would be refused. */
+    public List<Reason> checkPortableEarth(int node) {
+        SwitchMovement movement = SwitchMovement.ofPortableEarth(node);
+        ProofSearch search = new ProofSearch(state.getWorkspace(), stepLimit);
+        Judgment judgment = state.getKernel().judgePortableEarth(node, modes, search);
+        ReasonFactory factory = new ReasonFactory(state, movement, texts, search);
+        List<Reason> reasons = factory.explainViolations(judgment.violations(), modes);
+        Reason conflict = findBlockingConflict(judgment, movement, search, factory);
+        if (conflict != null) {
+            reasons.add(conflict);
+        }
+        return reasons;
+    }
+
+    /** Returns a dispatched command that could violate a hold on {@code section}, or null. */
+    public @Nullable OutstandingCommand findHoldViolator(int section) {
+        return findHoldViolator(
+                section,
+                state.listOutstanding().stream()
+                        .filter(OutstandingCommand::isDispatched)
+                        .toList());
+    }
+
+    /** Returns whether {@code command}, which has no permit, could violate a hold on {@code section}. */
+    public boolean violatesHold(Command command, int section) {
+        return findHoldViolator(section, List.of(OutstandingCommand.ofIssued("", "", command))) != null;
+    }
+
+    private @Nullable OutstandingCommand findHoldViolator(int section, List<OutstandingCommand> commands) {
+        return state.getKernel()
+                .findHoldViolator(
+                        model.getSectionNodes(section).getInt(0),
+                        commands,
+                        new ProofSearch(state.getWorkspace(), stepLimit));
+    }
+
+    /** Returns the sections whose versions a permit for {@code command} records. */
+    public SectionSet findAffectedSections(Command command) {
+        return new CommandEffect(state, command).getAffectedSections();
+    }
+
+    /** Returns the color changes and the lost loads of {@code command}. */
+    public Preview previewCommand(Command command) {
+        if (state.getReading(command.device()) == (command.isClose() ? Reading.CLOSED : Reading.OPEN)) {
+            return new Preview(List.of(), List.of());
+        }
+        return new CommandEffect(state, command).createPreview();
+    }
+
+    /** Says why the command of {@code approval} is permitted. */
+    public PermitBasis explainApproval(Verdict.Approval approval) {
+        return explainApproval(approval, null);
+    }
+
+    /** {@code waiver} is null unless the approval depends on an override. */
+    public PermitBasis explainApproval(Verdict.Approval approval, PermitBasis.@Nullable Waiver waiver) {
+        return new BasisFactory(state, texts).explainApproval(approval, waiver);
+    }
+
+    /** Proofs of overrides and of the absence of conflicts are not logged, so {@code search} finds them again. */
+    private static List<Step> selectProof(Claim claim, ProofSearch search, Map<ReasonCode, List<Step>> proofs) {
+        return claim.kind() == Claim.Kind.COMMAND_PASSES
+                ? proofs.getOrDefault(claim.rule(), List.of())
+                : search.findProof(claim);
+    }
+
+    private @Nullable Reason findBlockingConflict(
+            Judgment judgment, SwitchMovement movement, ProofSearch search, ReasonFactory factory) {
+        Claim blocking = null;
+        for (Claim claim : judgment.conflicts()) {
+            if (!claim.isPreemptedBy(movement) && (blocking == null || !search.isUndecided(claim))) {
+                blocking = claim;
+            }
+        }
+        if (blocking != null || loggedProofs != null) {
+            return blocking == null ? null : factory.explainConflict(blocking, false);
+        }
+        // An ISSUED permit blocks an opening only if the conflict holds for every value of the unknown readings.
+        for (Claim claim : judgment.conflicts()) {
+            Facts current = new Facts(state)
+                    .withStatus(claim.facts().replacedKey(), claim.facts().replacedStatus());
+            if (!search.isUndecided(claim)
+                    && (Rules.getRule(claim.rule()).isDefinedOnOneWorld()
+                            ? search.holdsForAllUnknowns(
+                                    joinGains(judgment, claim), current, state.listOutstandingDevices())
+                            : claim.rule().isOpeningRule()
+                                    && !SwitchMovement.of(
+                                                    model,
+                                                    requireNonNull(claim.permit())
+                                                            .command())
+                                            .mayOpenAnOpenDevice(current)
+                                    && search.solveBriefly(claim.formula(), current) instanceof Solution.Witness)) {
+                return factory.explainConflict(claim, true);
+            }
+        }
+        return null;
+    }
+
+    /** A permit may gain a different rule for each value of the unknown readings. */
+    private Formula joinGains(Judgment judgment, Claim first) {
+        SwitchMovement permitted =
+                SwitchMovement.of(model, requireNonNull(first.permit()).command());
+        return judgment.conflicts().stream()
+                .filter(claim -> Objects.equals(claim.permit(), first.permit())
+                        && Rules.getRule(claim.rule()).isDefinedOnOneWorld())
+                // The kernel's formula does not exclude that the permit already violates the rule for another element.
+                .map(claim -> allOf(
+                        claim.formula(),
+                        not(Rules.getRule(claim.rule()).defineEndangerment(permitted, RuleScope.of(model)))))
+                .reduce(Formula.of(false), Formula::anyOf);
+    }
+
+    private static List<Verdict.Preemption> listPreemptions(List<Claim> conflicts, ProofSearch search) {
+        Map<String, Verdict.Preemption> preemptions = new TreeMap<>();
+        for (Claim claim : conflicts) {
+            String permitId = requireNonNull(claim.permit()).permitId();
+            preemptions.merge(
+                    permitId,
+                    new Verdict.Preemption(permitId, claim.rule(), search.isUndecided(claim)),
+                    (first, second) -> first.undecided() ? second : first);
+        }
+        return List.copyOf(preemptions.values());
+    }
+}

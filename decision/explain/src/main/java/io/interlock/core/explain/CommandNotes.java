@@ -1,0 +1,155 @@
+package io.interlock.core.explain;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.SwitchMovement;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.rules.BypassRemovalRule;
+import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.kernel.rules.Rules;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.prover.search.PathFinder;
+import io.interlock.core.prover.search.ProofSearch;
+import io.interlock.core.prover.search.Solution;
+import io.interlock.core.prover.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the facts that an operator should know about a command, and that do not refuse it. */
+record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts texts, ProofSearch search) {
+    private static final int MAX_OVERDUE_NOTE_COUNT = 8;
+
+    List<String> listNotes(RuleModes modes, List<Reason> reasons) {
+        List<String> notes = new ArrayList<>();
+        addIgnoredSensors(notes);
+        if (movement.isOpening()) {
+            if (Rules.getMode(modes, ReasonCode.BYPASS_REMOVAL, state.getModel(), movement) != RuleMode.DO_NOT_CHECK) {
+                addBypassWarnings(reasons, notes);
+            }
+            if (reasons.stream().noneMatch(reason -> reason.code() == ReasonCode.TAGGED)) {
+                addHoldWarning(notes);
+            }
+            addOverdueCommands(notes);
+        }
+        return List.copyOf(notes);
+    }
+
+    /** A sensor can matter only if a terminal may reach it without reaching a source. */
+    private void addIgnoredSensors(List<String> notes) {
+        int[] sensors = state.getOutOfServiceSensors();
+        if (sensors.length == 0) {
+            return;
+        }
+        IntSet nodes = new IntOpenHashSet();
+        for (View view : movement.kind() == SwitchKind.BREAKER
+                ? List.of(View.CONDUCTING)
+                : List.of(View.CONDUCTING, View.ISOLATION)) {
+            Frame frame = Frame.CONDUCTING.withView(view).withPosition(movement.device(), false);
+            movement.getTerminals()
+                    .forEach(terminal -> nodes.addAll(state.listRegion(frame, terminal, Feature.SOURCE)));
+        }
+        Arrays.stream(sensors)
+                .filter(sensor -> nodes.contains(state.getModel().getNode1(sensor)))
+                .forEach(sensor -> notes.add(formatNote(MessageTemplate.SENSOR_IGNORED, sensor)));
+    }
+
+    /** Names each disconnector that the opening puts under load in only some worlds. */
+    private void addBypassWarnings(List<Reason> reasons, List<String> notes) {
+        Facts facts = new Facts(state);
+        requireNonNull(BypassRemovalRule.getDomain(movement)
+                        .listElements(facts, state.getWorkspace().traversal(), Long.MAX_VALUE))
+                .intStream()
+                .sorted()
+                .forEach(device -> {
+                    String id = state.getModel().getPoints().getId(device);
+                    Formula violation =
+                            BypassRemovalRule.newlyLoads(movement, RuleScope.of(state.getModel()), device, Mode.WORLD);
+                    if (reasons.stream()
+                                    .noneMatch(reason -> reason.code() == ReasonCode.BYPASS_REMOVAL
+                                            && reason.path().stream()
+                                                    .anyMatch(element ->
+                                                            element.id().equals(id)))
+                            && !(search.solveBriefly(violation, facts) instanceof Solution.Proof)) {
+                        notes.add(formatNote(MessageTemplate.BYPASS_WARNING, device));
+                    }
+                });
+    }
+
+    /** Names a hold that the opening separates from an earth in some world, or the nearest one if that is undecided. */
+    private void addHoldWarning(List<String> notes) {
+        Facts facts = new Facts(state);
+        Solution solution = search.solveBriefly(
+                Rules.getRule(ReasonCode.TAGGED).defineEndangerment(movement, RuleScope.of(state.getModel())), facts);
+        if (solution instanceof Solution.Proof) {
+            return;
+        }
+        Atom atom = new Atom(
+                Frame.CONDUCTING.withPosition(movement.device(), true),
+                movement.node1(),
+                Feature.HOLD,
+                IdIndex.ABSENT,
+                null);
+        WorldSet worlds = new WorldSet(facts);
+        Truth bound = Truth.UNCERTAIN;
+        if (solution instanceof Solution.Witness witness) {
+            atom = witness.literals().stream()
+                    .map(Formula.Literal::atom)
+                    .filter(candidate -> candidate.features() == Feature.HOLD)
+                    .findFirst()
+                    .orElseThrow();
+            worlds = worlds.withValues(witness.activePoints(), true);
+            bound = Truth.TRUE;
+        }
+        PathFinder.Result path = state.getWorkspace().pathFinder().findPath(worlds, atom, bound, Long.MAX_VALUE);
+        if (path.isFound()) {
+            ReasonClause held = texts.describeHeldSection(state.getModel().getNodeSection(path.endNode()));
+            notes.add(MessageTemplate.HOLD_WARNING.formatText(
+                    Map.of("target", held.clause(), "details", held.details())));
+        }
+    }
+
+    /** Names the overdue commands in the opening's station, and in those at the far ends of the lines that it may feed. */
+    private void addOverdueCommands(List<String> notes) {
+        GridModel model = state.getModel();
+        IntSet stations = new IntLinkedOpenHashSet();
+        state.listRegion(Frame.CONDUCTING.withView(View.SWITCHES_ONLY), movement.node1(), Feature.NONE)
+                .forEach(node -> model.getSectionNodes(model.getNodeSection(node))
+                        .forEach(end -> stations.add(model.getNodeStation(end))));
+        Facts facts = new Facts(state);
+        int maxCount = notes.size() + MAX_OVERDUE_NOTE_COUNT;
+        stations.forEach(station -> model.getStationPoints(station).forEach(point -> {
+            if ((facts.getStatus(point) & Status.PERMITS) != 0) {
+                state.getOutstanding(point).stream()
+                        .filter(permit -> permit.phase() == OutstandingCommand.Phase.OVERDUE && notes.size() < maxCount)
+                        .forEach(permit -> notes.add(
+                                texts.describePermit(MessageTemplate.OVERDUE_NOTE, permit, ReasonCode.PERMIT_CONFLICT)
+                                        .clause()));
+            }
+        }));
+    }
+
+    private String formatNote(MessageTemplate template, int point) {
+        return template.formatText(Map.of("device", state.getModel().describePoint(point)));
+    }
+}

@@ -1,0 +1,75 @@
+package io.interlock.core.explain;
+
+import java.util.Map;
+
+/** The texts of reasons, with stable keys and named parameters. Parameter values are inserted verbatim. */
+enum MessageTemplate {
+    ENERGIZE_EARTHED("this would connect a live side to {target}"),
+    EARTH_ENERGIZED("the section is energized from {target}"),
+    EARTH_NOT_ISOLATED("no open disconnector separates it from {target}"),
+    STILL_ENERGIZED("the section is energized through closed {target}"),
+    NOT_ISOLATED("the section is still connected through closed {target}"),
+    ISOLATION_REMOVED("this would end the isolation of {target}"),
+    EARTH_BOUNDARY_LOAD("no switch separates it from {target}, which can back-feed"),
+    VOLTAGE_PRESENT("{target} shows voltage on the section"),
+    UNSYNCHRONIZED_PARALLEL("this would join two unsynchronized networks"),
+    DISCONNECTOR_UNDER_LOAD("this would switch load current"),
+    DISCONNECTOR_IN_TRAVEL("this would load {target}, which may be moving"),
+    DISCONNECTOR_CHARGING("this would switch a line's or transformer's charging current"),
+    SERIES_BREAKER("{finding} through closed {target}"),
+    LOAD_INTERRUPTION("this would de-energize {target}"),
+    SEVERAL_LOADS("{count} loads, including {target}"),
+    NETWORK_SPLIT("this would split the network into two unsynchronized parts"),
+    BYPASS_REMOVAL("this would remove the bypass of moving {target}"),
+    HOLD_ENERGIZED("this could energize {target}"),
+    HOLD_ISOLATION_REMOVED("this could reconnect {target}"),
+    HOLD_EARTH_REMOVED("this would remove an earth from {target}"),
+    HELD_SECTION("{section} despite hold {tag}"),
+    EARTH_SPREAD("this would extend the zone earthed by {target}"),
+    UNDEFINED_AREA("the state of {target} is undefined"),
+
+    POSITION_UNKNOWN("its position is unknown ({cause})"),
+    ALREADY_IN_POSITION("it is already in that position"),
+    KIND_UNCONFIRMED("the export does not say whether it is an earthing switch"),
+    DEVICE_RESERVED("{holder} holds permit {permit} for it"),
+    PERMIT_CONFLICT("{holder} holds permit {permit} to {command}, which could then {hazard}"),
+
+    UNKNOWN_SWITCH("{device} may be {position} ({cause})"),
+    UNKNOWN_SENSOR("{device} may be wrong ({cause})"),
+    OUTSTANDING_PERMIT("{holder} holds permit {permit} to {command}"),
+    SEARCH_INCOMPLETE("too many positions are uncertain to prove it safe, and it could {hazard}"),
+    BASIS("Permitted because {readings}{age}."),
+    NO_RULE_VIOLATED("Permitted because no rule restricts this command here."),
+    OVERRIDE_BASIS("Permitted only because override {override} waives {rules}."),
+    OTHER_RULES_BASIS(" The other rules pass because {readings}{age}."),
+    SENSOR_IGNORED("The {device} is out of service and was ignored."),
+    BYPASS_WARNING(
+            "Warning: {device} is in travel, and this opening may remove its bypass and put it under load. Unknown readings leave that undetermined."),
+    HOLD_WARNING(
+            "Warning: this opening may remove an earth from {target}. Unknown readings leave that undetermined.{details}"),
+    OVERDUE_NOTE(
+            "Permit {permit}, which {holder} holds to {command}, is past its operating window and still in doubt. It no longer blocks an opening."),
+    FURTHER_ITEMS("{items} and {count} more");
+
+    private final String text;
+
+    MessageTemplate(String text) {
+        this.text = text;
+    }
+
+    String formatText(Map<String, String> parameters) {
+        StringBuilder result = new StringBuilder(text.length() + 128);
+        int end = 0;
+        for (int start = text.indexOf('{'); start >= 0; start = text.indexOf('{', end)) {
+            result.append(text, end, start);
+            end = text.indexOf('}', start) + 1;
+            String key = text.substring(start + 1, end - 1);
+            String value = parameters.get(key);
+            if (value == null) {
+                throw new IllegalArgumentException("template " + this + " requires parameter '" + key + "'");
+            }
+            result.append(value);
+        }
+        return result.append(text, end, text.length()).toString();
+    }
+}

@@ -1,0 +1,297 @@
+package io.interlock.core.explain;
+
+import static io.interlock.core.kernel.logic.Formula.not;
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.api.Certainty;
+import io.interlock.core.api.Reason;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.Reference;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.explain.EvidencePath.Evidence;
+import io.interlock.core.kernel.Claim;
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.SwitchMovement;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Support;
+import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.kernel.rules.Rules;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.prover.search.PathFinder;
+import io.interlock.core.prover.search.ProofSearch;
+import io.interlock.core.prover.search.Solution;
+import io.interlock.core.prover.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the claims that have no proof into {@link Reason}s. */
+final class ReasonFactory {
+
+    private static final int MAX_HOLD_REASON_COUNT = 8;
+
+    private final TopologyState state;
+    private final GridModel model;
+    private final SwitchMovement movement;
+    private final ReasonTexts texts;
+    private final ReasonWriter writer;
+    private final ProofSearch search;
+
+    ReasonFactory(TopologyState state, SwitchMovement movement, ReasonTexts texts, ProofSearch search) {
+        this.state = state;
+        this.movement = movement;
+        this.texts = texts;
+        this.search = search;
+        model = state.getModel();
+        writer = new ReasonWriter(state, movement, texts);
+    }
+
+    /** Returns the loads at {@code node} that count for {@code rule}. */
+    static IntList getLoads(GridModel model, ReasonCode rule, int node) {
+        return rule == ReasonCode.LOAD_INTERRUPTION ? model.getNodeCustomers(node) : model.getNodeLoads(node);
+    }
+
+    /** Explains a refusal for the device's own state. {@code ignoredPermitId} does not reserve the device. */
+    Reason explainDevice(ReasonCode code, @Nullable String ignoredPermitId) {
+        return writer.createDeviceReason(code, ignoredPermitId);
+    }
+
+    List<Reason> explainViolations(List<Claim> violations, RuleModes modes) {
+        List<Reason> reasons = new ArrayList<>();
+        for (Claim claim : violations) {
+            RuleMode mode = Rules.getMode(modes, claim.rule(), model, movement);
+            switch (claim.rule()) {
+                case UNDEFINED_AREA -> reasons.add(explainUndefinedArea(claim, mode));
+                case TAGGED -> reasons.addAll(0, explainHolds(claim));
+                case BYPASS_REMOVAL, DISCONNECTOR_IN_TRAVEL -> reasons.addAll(explainDisconnectors(claim, mode));
+                default -> reasons.add(explainViolation(claim, mode));
+            }
+        }
+        return reasons;
+    }
+
+    Reason explainConflict(Claim claim, boolean holdsForAllUnknowns) {
+        OutstandingCommand permit = requireNonNull(claim.permit());
+
+        Dependency dependency = Dependency.analyzeViolation(
+                claim.formula(), search.getSolution(claim), claim.facts(), search, holdsForAllUnknowns);
+        return writer.createConflictReason(permit, claim.rule(), dependency);
+    }
+
+    private Reason explainViolation(Claim claim, RuleMode mode) {
+        ReasonCode rule = claim.rule();
+        Solution solution = search.getSolution(claim);
+        if ((rule == ReasonCode.EARTH_ENERGIZED || rule == ReasonCode.EARTH_NOT_ISOLATED)
+                && movement.isEarthing()
+                && solution instanceof Solution.Witness witness
+                && !witness.activePoints().intStream().allMatch(model::isSwitch)) {
+            // An unknown switch on a path to a source says more than an unknown sensor.
+            Frame frame = movement.getFrameBefore()
+                    .withView(rule == ReasonCode.EARTH_ENERGIZED ? View.CONDUCTING : View.ISOLATION);
+            solution = search.solveBriefly(frame.reaches(movement.node1(), Feature.SOURCE), claim.facts())
+                            instanceof Solution.Witness supplied
+                    ? supplied
+                    : solution;
+        }
+        Dependency dependency = analyzeDependency(claim, solution);
+        EvidencePath path = new EvidencePath(state, movement, dependency);
+        return writer.createReason(
+                rule,
+                mode,
+                dependency,
+                Rules.getRule(rule).namesLoads()
+                        ? describeLoads(claim, path)
+                        : ViolationDetail.describeHazard(rule, state, movement, path, texts));
+    }
+
+    /** Waives the loads of one violating world after another, until the rule holds. */
+    private ViolationDetail describeLoads(Claim claim, EvidencePath path) {
+        ReasonCode rule = claim.rule();
+        IntSet nodes = new IntLinkedOpenHashSet();
+        for (Solution solution = search.getSolution(claim); solution instanceof Solution.Witness witness; ) {
+            Atom atom = witness.literals().stream()
+                    .map(Formula.Literal::atom)
+                    .filter(candidate -> candidate.ignoredNodes() != null)
+                    .findFirst()
+                    .orElseThrow();
+            WorldSet world = WorldSet.ofSelection(
+                    claim.facts(), new Step.PermitPositions(new IntOpenHashSet(witness.activePoints())));
+            state.getWorkspace()
+                    .traversal()
+                    .visitRegion(world, atom.frame(), IntList.of(atom.start()), Barrier.NONE, Long.MAX_VALUE, node -> {
+                        if (world.hasFeature(atom.frame(), node, atom.features(), Truth.TRUE)) {
+                            nodes.add(node);
+                        }
+                        return true;
+                    });
+            solution = search.solveFormula(
+                    Rules.getRule(rule)
+                            .defineViolation(movement, new RuleScope(model, new IntOpenHashSet(nodes), IdIndex.ABSENT)),
+                    claim.facts());
+        }
+        List<String> loads = nodes.intStream()
+                .flatMap(node -> getLoads(model, rule, node).intStream())
+                .sorted()
+                .mapToObj(model.getLoads()::getId)
+                .toList();
+        Evidence evidence = nodes.intStream()
+                .limit(1)
+                .mapToObj(node -> path.endAtLoad(
+                        path.traceToNodes(View.CONDUCTING, IntList.of(node)),
+                        node,
+                        getLoads(model, rule, node).getInt(0)))
+                .findFirst()
+                .orElse(Evidence.NONE);
+        return ViolationDetail.describeLoads(rule, evidence, loads);
+    }
+
+    /** Gives a reason for each of the nearest holds that are violated in one world; for one only, unless that is certain. */
+    private List<Reason> explainHolds(Claim claim) {
+        Solution solution = search.getSolution(claim);
+        Dependency dependency = analyzeDependency(claim, solution);
+        boolean removesIsolation = movement.isClose() && movement.kind() != SwitchKind.BREAKER;
+        MessageTemplate template = !movement.isClose()
+                ? MessageTemplate.HOLD_EARTH_REMOVED
+                : removesIsolation ? MessageTemplate.HOLD_ISOLATION_REMOVED : MessageTemplate.HOLD_ENERGIZED;
+        if (!(solution instanceof Solution.Witness witness)) {
+            return List.of(writer.createReason(
+                    ReasonCode.TAGGED, RuleMode.LOCKED, dependency, new ViolationDetail(template, Evidence.NONE)));
+        }
+        EvidencePath path = new EvidencePath(state, movement, dependency);
+        return listViolatedHolds(
+                        witness, claim.facts(), dependency.certainty() == Certainty.CERTAIN ? MAX_HOLD_REASON_COUNT : 1)
+                .intStream()
+                .mapToObj(node -> {
+                    ReasonClause held = texts.describeHeldSection(model.getNodeSection(node));
+                    ReasonClause finding = held.withClause(template.formatText(Map.of("target", held.clause())));
+                    Evidence evidence =
+                            path.traceToNodes(removesIsolation ? View.ISOLATION : View.CONDUCTING, IntList.of(node));
+                    return writer.createReason(
+                            ReasonCode.TAGGED,
+                            RuleMode.LOCKED,
+                            dependency,
+                            new ViolationDetail(finding, evidence, List.of()));
+                })
+                .toList();
+    }
+
+    /** All holds on the side of the violation are violated, unless it rests on the boundary load of particular ones. */
+    private IntSet listViolatedHolds(Solution.Witness witness, Facts facts, int maxCount) {
+        Atom atom = !witness.elements().isEmpty()
+                ? new Atom(
+                        Frame.CONDUCTING.withView(View.WITHOUT_SWITCHES),
+                        witness.elements().getInt(0),
+                        Feature.HOLD,
+                        IdIndex.ABSENT,
+                        null)
+                : witness.literals().stream()
+                        .map(Formula.Literal::atom)
+                        .filter(candidate -> candidate.features() == Feature.HOLD)
+                        .findFirst()
+                        .orElseThrow();
+        WorldSet world = new WorldSet(facts).withValues(witness.activePoints(), true);
+        IntSet nodes = new IntLinkedOpenHashSet();
+        for (boolean isFound = true; isFound && nodes.size() < maxCount; ) {
+            PathFinder.Result path = state.getWorkspace()
+                    .pathFinder()
+                    .findPath(
+                            world,
+                            new Atom(atom.frame(), atom.start(), Feature.HOLD, IdIndex.ABSENT, nodes),
+                            Truth.TRUE,
+                            Long.MAX_VALUE);
+            isFound = path.isFound() && nodes.add(path.endNode());
+        }
+        return nodes;
+    }
+
+    /** An override covers only the disconnectors that its reasons name, so an OVERRIDABLE rule gets a reason for each. */
+    private List<Reason> explainDisconnectors(Claim claim, RuleMode mode) {
+        Solution solution = search.getSolution(claim);
+        List<Reason> reasons = new ArrayList<>(List.of(explainDisconnector(claim, solution, mode)));
+        IntSet devices = new IntOpenHashSet();
+        while (reasons.getLast().allowsOverride() && solution instanceof Solution.Witness witness) {
+            devices.add(witness.elements().getInt(0));
+            Formula remainder = Rules.getRule(claim.rule())
+                    .defineViolation(movement, new RuleScope(model, new IntOpenHashSet(devices), IdIndex.ABSENT));
+            solution = search.solveFormula(remainder, claim.facts());
+            if (solution instanceof Solution.Witness) {
+                reasons.add(explainDisconnector(
+                        new Claim(claim.kind(), claim.rule(), null, claim.facts(), remainder), solution, mode));
+            }
+        }
+        return reasons;
+    }
+
+    private Reason explainDisconnector(Claim claim, Solution solution, RuleMode mode) {
+        Dependency dependency = analyzeDependency(claim, solution);
+        Evidence evidence = solution instanceof Solution.Witness witness
+                ? new EvidencePath(state, movement, dependency)
+                        .traceToDevice(
+                                movement.isClose() ? View.CONDUCTING : View.SWITCHES_ONLY,
+                                witness.elements().getInt(0))
+                : Evidence.NONE;
+        return writer.createReason(
+                claim.rule(),
+                mode,
+                dependency,
+                new ViolationDetail(MessageTemplate.valueOf(claim.rule().name()), evidence));
+    }
+
+    /** The rule is defined on colors, so it depends on the uncertain points around the terminal, and has no world. */
+    private Reason explainUndefinedArea(Claim claim, RuleMode mode) {
+        int terminal = search.getSolution(claim) instanceof Solution.Witness witness
+                ? witness.literals().getFirst().atom().start()
+                : movement.node1();
+        Support.Recorder recorder = new Support.Recorder();
+        WorldSet worlds = new WorldSet(claim.facts().withRecorder(recorder));
+        Frame frame = movement.getFrameBefore();
+        state.getWorkspace()
+                .traversal()
+                .visitRegion(
+                        worlds,
+                        frame,
+                        IntList.of(terminal),
+                        new Barrier(Feature.VOLTAGE, IntSet.of()),
+                        Long.MAX_VALUE,
+                        node -> {
+                            model.getShuntPoints(node).forEach(point -> worlds.getPointValue(frame, point));
+                            return true;
+                        });
+        boolean isEnergized = search.solveFormula(not(frame.reaches(terminal, Feature.VOLTAGE)), claim.facts())
+                instanceof Solution.Proof;
+        IntList points = new IntArrayList(recorder.getKeys());
+        points.removeIf(point -> isEnergized || worlds.getPointValue(frame, point) != Truth.UNCERTAIN);
+        Dependency dependency = new Dependency(
+                isEnergized ? Certainty.CERTAIN : Certainty.POSSIBLE,
+                !state.getKernel().isIndependentOfUnknowns(claim, movement, search),
+                points,
+                points,
+                false);
+        ReasonClause finding = ViolationDetail.describeTargets(
+                MessageTemplate.UNDEFINED_AREA, List.of(Reference.ofSection(model, model.getNodeSection(terminal))));
+        return writer.createReason(
+                claim.rule(), mode, dependency, new ViolationDetail(finding, Evidence.NONE, List.of()));
+    }
+
+    private Dependency analyzeDependency(Claim claim, Solution solution) {
+        return Dependency.analyzeViolation(claim.formula(), solution, claim.facts(), search, movement.isOpening());
+    }
+}

@@ -1,0 +1,58 @@
+package io.interlock.core.explain;
+
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.prover.topology.TopologyState;
+
+/** Why a point is uncertain, from the least to the most persistent cause. Only a cause that ends by itself advises waiting. */
+enum Uncertainty {
+    /** A live sensor, for a synchronizing close. */
+    UNRELIABLE_SENSOR("have the readings checked on site"),
+    UNCONFIRMED("retry in a few seconds"),
+    DISPATCHED("retry when that command has completed"),
+    ISSUED(Remedies.getRemedy(ReasonCode.PERMIT_CONFLICT)),
+    /** No permit accounts for the movement, so the contact may be stuck. */
+    IN_TRAVEL("have it checked on site if that lasts"),
+    OVERDUE("have that command in doubt checked on site and released"),
+    SILENT("have the silent station's link restored"),
+    DEFECTIVE("have the defective indication repaired");
+
+    private final String remedy;
+
+    Uncertainty(String remedy) {
+        this.remedy = remedy;
+    }
+
+    static Uncertainty ofPoint(TopologyState state, int point) {
+        Uncertainty ofPermits = UNRELIABLE_SENSOR;
+        for (OutstandingCommand permit : state.getOutstanding(point)) {
+            ofPermits = ofPermits.selectMorePersistent(
+                    switch (permit.phase()) {
+                        case ISSUED -> ISSUED;
+                        case DISPATCHED -> DISPATCHED;
+                        case OVERDUE -> OVERDUE;
+                    });
+        }
+        return ofPermits.selectMorePersistent(
+                switch (state.getReading(point)) {
+                    case OPEN, CLOSED, DEAD, LIVE -> ofPermits;
+                    case UNCONFIRMED -> UNCONFIRMED;
+                    case INTERMEDIATE, COMMAND_PENDING -> ofPermits == DISPATCHED ? DISPATCHED : IN_TRAVEL;
+                    case STALE, UNREACHABLE -> SILENT;
+                    case FAULTY, BAD_QUALITY, NEVER_REPORTED -> DEFECTIVE;
+                });
+    }
+
+    /** A dispatched command ends only by a report of its device. */
+    static Uncertainty ofPermit(TopologyState state, OutstandingCommand permit) {
+        return permit.isDispatched() ? ofPoint(state, permit.command().device()) : ISSUED;
+    }
+
+    String getRemedy() {
+        return remedy;
+    }
+
+    private Uncertainty selectMorePersistent(Uncertainty other) {
+        return compareTo(other) < 0 ? other : this;
+    }
+}

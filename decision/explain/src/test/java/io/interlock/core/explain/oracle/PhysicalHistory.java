@@ -1,0 +1,365 @@
+package io.interlock.core.explain.oracle;
+
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.explain.Verdict;
+import io.interlock.core.kernel.network.OutstandingCommand.Phase;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.ModelDefinition;
+import io.interlock.core.model.ModelDefinition.Switch;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.oracle.Oracle;
+import io.interlock.oracle.OraclePhysics;
+import io.interlock.oracle.OraclePhysics.Accident;
+import io.interlock.oracle.TestCommand;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * A seeded sequence of requests, dispatches, movements, late reports, local operations, holds, silence and return on a
+ * random network. The evaluator decides from the readings, and {@link OraclePhysics} judges from the true positions.
+ * The sequence follows one order of movements, but after each dispatch every order is judged.
+ */
+public final class PhysicalHistory {
+    /** Who accepts commands. Except for the first two, it is the evaluator with a planted defect. */
+    public enum Decider {
+        EVALUATOR,
+        /** Finds no conflict beyond the table, so this judges the specification itself. */
+        ORACLE,
+        IGNORES_CONFLICTS_OF_CLOSES,
+        IGNORES_CONFLICTS_OF_OPENS,
+        SKIPS_DISPATCH_CHECK,
+        IGNORES_DISPATCHED_COMMANDS
+    }
+
+    private static final int EVENT_COUNT = 150;
+    private static final int MAX_PERMIT_COUNT = 5;
+    private static final int MAX_HOLD_COUNT = 2;
+
+    /** The rules that protect supply or that an operator may override, without harm to a crew or a switch. */
+    private static final List<ReasonCode> OPTIONAL_RULES = List.of(
+            ReasonCode.LOAD_INTERRUPTION,
+            ReasonCode.NETWORK_SPLIT,
+            ReasonCode.DISCONNECTOR_CHARGING,
+            ReasonCode.EARTH_BOUNDARY_LOAD);
+
+    private final SplittableRandom random;
+    private final Decider decider;
+    private final Scenario scenario;
+    private final GridModel model;
+    private final List<Switch> operableSwitches;
+    private final String stuckDisconnector;
+    private final boolean hasSilence;
+    private final List<TestCommand> issued = new ArrayList<>();
+    private final List<TestCommand> dispatched = new ArrayList<>();
+    private final List<TestCommand> executed = new ArrayList<>();
+    /** The dispatched openings that were checked, against the rules or a new hold, while a reading was unknown. */
+    private final Set<TestCommand> uncertainOpenings = new HashSet<>();
+
+    private final Set<String> travelingDevices = new HashSet<>();
+    private final Set<Integer> silentPoints = new HashSet<>();
+    private final List<String> heldNodes = new ArrayList<>();
+    private final Set<Accident> accidents = EnumSet.noneOf(Accident.class);
+    private final List<String> events = new ArrayList<>();
+    private OraclePhysics grid;
+    private boolean isEnded;
+    private int concurrentDispatchCount;
+
+    public PhysicalHistory(long seed, Decider decider) {
+        random = new SplittableRandom(~seed);
+        this.decider = decider;
+        ModelDefinition definition = new RandomScenario(seed).getScenario().definition;
+        scenario = new Scenario(definition);
+        model = scenario.getModel();
+        Switch candidate = selectElement(definition.switches());
+        stuckDisconnector = candidate.kind() == SwitchKind.DISCONNECTOR
+                        && definition.switches().size() > 1
+                        && random.nextBoolean()
+                ? candidate.id()
+                : null;
+        operableSwitches = definition.switches().stream()
+                .filter(device -> !device.id().equals(stuckDisconnector))
+                .toList();
+        hasSilence = random.nextBoolean();
+        grid = new OraclePhysics(definition, stuckDisconnector);
+        OPTIONAL_RULES.stream()
+                .filter(rule -> random.nextInt(4) > 0)
+                .forEach(rule -> scenario.setMode(rule, RuleMode.DO_NOT_CHECK));
+    }
+
+    /** Runs the history up to its first accident. */
+    public PhysicalHistory runEvents() {
+        isEnded = !grid.findHazards().isEmpty();
+        if (stuckDisconnector != null && random.nextBoolean()) {
+            moveIfHazardFree(TestCommand.closeDevice(stuckDisconnector));
+        }
+        IntStream.range(0, 2 * operableSwitches.size()).forEach(count -> operateLocally());
+        reportAllPoints();
+        for (int count = 0; count < EVENT_COUNT && !isEnded; count++) {
+            switch (random.nextInt(24)) {
+                case 0, 1, 2, 3, 4, 5, 6, 7, 8 -> requestPermit();
+                case 9, 10, 11, 12, 13 -> applyToAny(issued, this::dispatchPermit);
+                case 14, 15, 16 -> applyToAny(dispatched, this::moveDevice);
+                case 17, 18 -> reportAllPoints();
+                case 19 -> reportPoint(random.nextInt(model.getPoints().size()));
+                case 20, 21 -> toggleSilence();
+                case 22 -> addHold();
+                default -> operateLocally();
+            }
+        }
+        return this;
+    }
+
+    public Set<Accident> getAccidents() {
+        return accidents;
+    }
+
+    /** Returns the number of commands that were dispatched while another had yet to move its device. */
+    public int getConcurrentDispatchCount() {
+        return concurrentDispatchCount;
+    }
+
+    private void requestPermit() {
+        Switch device = selectElement(operableSwitches);
+        Reading reading = scenario.readings.get(device.id());
+        boolean isClose = reading == Reading.OPEN;
+        TestCommand command =
+                new TestCommand(device.id(), isClose, isClose && device.synchroCheck() && random.nextBoolean());
+        List<TestCommand> permits = new ArrayList<>(issued);
+        permits.addAll(dispatched);
+        permits.addAll(executed);
+        if (permits.size() < MAX_PERMIT_COUNT
+                && permits.stream().noneMatch(permit -> permit.device().equals(device.id()))
+                && decideCommand(command, null)) {
+            events.add("issue " + command);
+            issued.add(command);
+            scenario.addPermit(command);
+        }
+    }
+
+    private void dispatchPermit(TestCommand command) {
+        issued.remove(command);
+        if (decider != Decider.SKIPS_DISPATCH_CHECK && !decideCommand(command, "P-" + command.device())) {
+            events.add("void " + command);
+            scenario.removePermit(command);
+            return;
+        }
+        events.add("dispatch " + command);
+        concurrentDispatchCount += dispatched.isEmpty() ? 0 : 1;
+        dispatched.add(command);
+        markUncertainOpenings(List.of(command));
+        if (decider == Decider.IGNORES_DISPATCHED_COMMANDS) {
+            scenario.removePermit(command);
+        } else {
+            scenario.addPermit(command, Phase.DISPATCHED);
+        }
+        judgeEveryOrder();
+    }
+
+    private boolean decideCommand(TestCommand command, String permitId) {
+        if (decider == Decider.ORACLE) {
+            return decideWithOracle(command);
+        }
+        Verdict verdict = scenario.createChecker().checkCommand(Scenario.toCommand(command, model), permitId);
+        if (decider == (command.isClose() ? Decider.IGNORES_CONFLICTS_OF_CLOSES : Decider.IGNORES_CONFLICTS_OF_OPENS)) {
+            return verdict.reasons().stream().allMatch(reason -> reason.code() == ReasonCode.PERMIT_CONFLICT);
+        }
+        if (verdict.approval() != null) {
+            List<String> preemptedIds = verdict.preemptions().stream()
+                    .map(Verdict.Preemption::permitId)
+                    .toList();
+            preemptPermits(issued.stream()
+                    .filter(permit -> preemptedIds.contains("P-" + permit.device()))
+                    .toList());
+        }
+        return verdict.approval() != null;
+    }
+
+    /** The oracle checks a dispatch as a new command. */
+    private boolean decideWithOracle(TestCommand command) {
+        scenario.getOracleState().removePermit(command);
+        Oracle oracle = new Oracle(scenario.getOracleState());
+        boolean isAccepted = oracle.checkCommand(command).isEmpty();
+        if (isAccepted) {
+            preemptPermits(oracle.findPreemptedPermits(command));
+        }
+        return isAccepted;
+    }
+
+    private void preemptPermits(List<TestCommand> permits) {
+        for (TestCommand permit : permits) {
+            events.add("preempt " + permit);
+            issued.remove(permit);
+            scenario.removePermit(permit);
+        }
+    }
+
+    /** Judges each dispatched command after each subset of the others, which covers every order and overlapping travel. */
+    private void judgeEveryOrder() {
+        for (int subset = 0; subset < 1 << dispatched.size() && !isEnded; subset++) {
+            OraclePhysics before = grid;
+            List<TestCommand> remaining = new ArrayList<>();
+            for (int index = 0; index < dispatched.size(); index++) {
+                if ((subset & (1 << index)) != 0) {
+                    before = before.applyCommand(dispatched.get(index));
+                } else {
+                    remaining.add(dispatched.get(index));
+                }
+            }
+            for (TestCommand command : remaining) {
+                judgeMovement(before, command, subset);
+            }
+        }
+    }
+
+    private void judgeMovement(OraclePhysics before, TestCommand command, int movedSubset) {
+        Set<Accident> found = before.findAccidents(command, heldNodes);
+        isEnded |= !found.isEmpty();
+        // The documented price of never refusing an opening for an unknown reading.
+        if (uncertainOpenings.contains(command) || (stuckDisconnector != null && isOpening(command))) {
+            found.remove(Accident.HELD_SECTION_LOST_EARTH);
+        }
+        if (!uncertainOpenings.isEmpty()) {
+            found.remove(Accident.STUCK_DISCONNECTOR_LOADED);
+        }
+        if (accidents.addAll(found)) {
+            events.add("%s by %s after subset %s of %s"
+                    .formatted(found, command, Integer.toBinaryString(movedSubset), dispatched));
+        }
+    }
+
+    private void markUncertainOpenings(List<TestCommand> commands) {
+        if (scenario.readings.entrySet().stream()
+                .anyMatch(
+                        entry -> entry.getValue().isUnknown() && !entry.getKey().equals(stuckDisconnector))) {
+            commands.stream().filter(this::isOpening).forEach(uncertainOpenings::add);
+        }
+    }
+
+    private boolean isOpening(TestCommand command) {
+        return !command.isClose() && getKind(command).isLoadBreaking();
+    }
+
+    private SwitchKind getKind(TestCommand command) {
+        return operableSwitches.stream()
+                .filter(device -> device.id().equals(command.device()))
+                .findAny()
+                .orElseThrow()
+                .kind();
+    }
+
+    private void moveDevice(TestCommand command) {
+        if (getKind(command) == SwitchKind.DISCONNECTOR && travelingDevices.add(command.device())) {
+            events.add("start " + command);
+            return;
+        }
+        events.add("finish " + command);
+        travelingDevices.remove(command.device());
+        dispatched.remove(command);
+        uncertainOpenings.remove(command);
+        executed.add(command);
+        grid = grid.applyCommand(command);
+    }
+
+    /** No interlock covers a local operation during a command, so none happens then. */
+    private void operateLocally() {
+        String device = selectElement(operableSwitches).id();
+        if (dispatched.isEmpty() && executed.isEmpty()) {
+            moveIfHazardFree(new TestCommand(device, !grid.isClosed(device), false));
+            reportPoint(model.getPoints().requireIndex(device));
+        }
+    }
+
+    private void moveIfHazardFree(TestCommand command) {
+        if (grid.applyCommand(command).findHazards().isEmpty()) {
+            events.add("local " + command);
+            grid = grid.applyCommand(command);
+        }
+    }
+
+    private void addHold() {
+        int node = random.nextInt(model.getNodes().size());
+        if (heldNodes.size() < MAX_HOLD_COUNT
+                && scenario.createChecker().findHoldViolator(model.getNodeSection(node)) == null) {
+            heldNodes.add(model.getNodes().getId(node));
+            events.add("hold " + heldNodes.getLast());
+            scenario.addHold(heldNodes.getLast());
+            markUncertainOpenings(dispatched);
+            judgeEveryOrder();
+        }
+    }
+
+    /** The stuck disconnector always reports its travel: unreported, any remote close may load it. */
+    private void toggleSilence() {
+        if (!hasSilence) {
+            return;
+        }
+        if (random.nextBoolean()) {
+            silentPoints.clear();
+        } else {
+            int point = random.nextInt(model.getPoints().size());
+            silentPoints.add(point);
+            if (random.nextBoolean()) {
+                silentPoints.addAll(model.getStationPoints(model.getNodeStation(model.getNode1(point))));
+            }
+        }
+        reportAllPoints();
+    }
+
+    private void reportAllPoints() {
+        IntStream.range(0, model.getPoints().size()).forEach(this::reportPoint);
+    }
+
+    private void reportPoint(int point) {
+        String id = model.getPoints().getId(point);
+        Reading reading = readPoint(point, id);
+        if (scenario.readings.get(id) != reading) {
+            events.add("report " + id + " " + reading);
+            scenario.setReading(id, reading);
+        }
+        for (TestCommand command : List.copyOf(executed)) {
+            if (command.device().equals(id) && !reading.isUnknown()) {
+                events.add("complete " + command);
+                executed.remove(command);
+                if (scenario.outstanding.contains(command)) {
+                    scenario.removePermit(command);
+                }
+            }
+        }
+    }
+
+    private Reading readPoint(int point, String id) {
+        if (silentPoints.contains(point) && !id.equals(stuckDisconnector)) {
+            return Reading.UNREACHABLE;
+        }
+        if (id.equals(stuckDisconnector) || travelingDevices.contains(id)) {
+            return Reading.INTERMEDIATE;
+        }
+        if (operableSwitches.stream().anyMatch(device -> device.id().equals(id))) {
+            return grid.isClosed(id) ? Reading.CLOSED : Reading.OPEN;
+        }
+        return grid.isLive(model.getNodes().getId(model.getNode1(point))) ? Reading.LIVE : Reading.DEAD;
+    }
+
+    private void applyToAny(List<TestCommand> commands, Consumer<TestCommand> action) {
+        if (!commands.isEmpty()) {
+            action.accept(selectElement(commands));
+        }
+    }
+
+    private <T> T selectElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+
+    @Override
+    public String toString() {
+        return String.join("\n", events) + "\n" + scenario;
+    }
+}

@@ -1,8 +1,0 @@
-package io.interlock.core.kernel.rules;
-
-/** How a violation of a rule is treated. */
-public enum RuleMode {
-    DO_NOT_CHECK,
-    OVERRIDABLE,
-    LOCKED
-}

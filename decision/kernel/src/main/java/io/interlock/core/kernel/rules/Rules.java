@@ -1,0 +1,46 @@
+package io.interlock.core.kernel.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.kernel.logic.SwitchMovement;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** The {@link Rule} and the mode of each reason code. */
+public final class Rules {
+    private static final Map<ReasonCode, Rule> RULE_BY_CODE = new EnumMap<>(Map.ofEntries(
+            Map.entry(ReasonCode.ENERGIZE_EARTHED, new EnergizeEarthedRule()),
+            Map.entry(ReasonCode.EARTH_ENERGIZED, new EarthEnergizedRule()),
+            Map.entry(ReasonCode.EARTH_NOT_ISOLATED, new EarthNotIsolatedRule()),
+            Map.entry(ReasonCode.EARTH_BOUNDARY_LOAD, new EarthBoundaryLoadRule()),
+            Map.entry(ReasonCode.VOLTAGE_PRESENT, new VoltagePresentRule()),
+            Map.entry(ReasonCode.UNSYNCHRONIZED_PARALLEL, new UnsynchronizedParallelRule()),
+            Map.entry(ReasonCode.DISCONNECTOR_UNDER_LOAD, new DisconnectorUnderLoadRule()),
+            Map.entry(ReasonCode.DISCONNECTOR_IN_TRAVEL, new DisconnectorInTravelRule()),
+            Map.entry(ReasonCode.DISCONNECTOR_CHARGING, new DisconnectorChargingRule()),
+            Map.entry(ReasonCode.LOAD_INTERRUPTION, new LoadInterruptionRule()),
+            Map.entry(ReasonCode.NETWORK_SPLIT, new NetworkSplitRule()),
+            Map.entry(ReasonCode.BYPASS_REMOVAL, new BypassRemovalRule()),
+            Map.entry(ReasonCode.EARTH_SPREAD, new EarthSpreadRule()),
+            Map.entry(ReasonCode.UNDEFINED_AREA, new UndefinedAreaRule()),
+            Map.entry(ReasonCode.TAGGED, new HoldRule())));
+
+    private Rules() {}
+
+    /** {@code code} must be one of {@link ReasonCode#CHECKED_CODES}. */
+    public static Rule getRule(ReasonCode code) {
+        return requireNonNull(RULE_BY_CODE.get(code));
+    }
+
+    /** A portable earth has the modes of its station. */
+    public static RuleMode getMode(RuleModes modes, ReasonCode code, GridModel model, SwitchMovement movement) {
+        return movement.device() == IdIndex.ABSENT
+                ? modes.getStationMode(code, model, model.getNodeStation(movement.node1()))
+                : modes.getMode(code, model, movement.device());
+    }
+}

@@ -1,0 +1,219 @@
+package io.interlock.core.planning.study;
+
+import io.interlock.core.api.Reading;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.EdgeKind;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.SwitchKind;
+import io.interlock.core.prover.topology.TopologyState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** The graph queries of studies and plans. */
+public final class NodeGraph {
+    /** A bay is a chain, so a node with this many closed switches joins circuits. */
+    private static final int MIN_JUNCTION_DEGREE = 3;
+
+    private final GridModel model;
+    private final Adjacency adjacency;
+    private final TopologyState topology;
+
+    NodeGraph(TopologyState topology) {
+        this.topology = topology;
+        model = topology.getModel();
+        adjacency = model.getAdjacency();
+    }
+
+    public GridModel getModel() {
+        return model;
+    }
+
+    /** Returns whether {@code device} is certainly in the position that {@code action} leads to. */
+    public boolean isInPosition(int device, Action action) {
+        return topology.getReading(device) == (action == Action.CLOSE ? Reading.CLOSED : Reading.OPEN)
+                && topology.getOutstanding(device).isEmpty();
+    }
+
+    public boolean isClosed(int device) {
+        return isInPosition(device, Action.CLOSE);
+    }
+
+    public boolean isOpen(int device) {
+        return isInPosition(device, Action.OPEN);
+    }
+
+    public boolean mayConduct(int device) {
+        return !isOpen(device);
+    }
+
+    public boolean isUnknown(int point) {
+        return topology.getReading(point).isUnknown();
+    }
+
+    boolean isLiveSensor(int sensor) {
+        return topology.getReading(sensor) == Reading.LIVE && !topology.isOutOfService(sensor);
+    }
+
+    public boolean isNormallyClosed(int device) {
+        return model.getSwitch(device).normalPosition() == Position.CLOSED;
+    }
+
+    public boolean isLoadBreaking(int device) {
+        return model.getSwitchKind(device).isLoadBreaking();
+    }
+
+    public boolean isBreaker(int device) {
+        return model.getSwitchKind(device) == SwitchKind.BREAKER;
+    }
+
+    public boolean isDisconnector(int device) {
+        return model.getSwitchKind(device) == SwitchKind.DISCONNECTOR;
+    }
+
+    public boolean isEarthingSwitch(int device) {
+        return model.getSwitchKind(device) == SwitchKind.EARTHING_SWITCH;
+    }
+
+    public boolean isClosedDisconnector(int device) {
+        return isDisconnector(device) && isClosed(device);
+    }
+
+    public boolean hasSynchroCheck(int device) {
+        return model.getSwitch(device).synchroCheck();
+    }
+
+    /** Returns the one or two nodes of {@code point}. */
+    public IntStream getTerminals(int point) {
+        return IntStream.of(model.getNode1(point), model.getNode2(point)).filter(node -> node != IdIndex.ABSENT);
+    }
+
+    public int getOtherTerminal(int device, int node) {
+        return model.getNode1(device) == node ? model.getNode2(device) : model.getNode1(device);
+    }
+
+    /** Returns the terminal of {@code device}, a switch on the boundary of {@code nodes}, that is outside them. */
+    public int getOuterTerminal(int device, IntSet nodes) {
+        return nodes.contains(model.getNode1(device)) ? model.getNode2(device) : model.getNode1(device);
+    }
+
+    /** Returns the two-terminal switches at {@code node}. */
+    public IntStream getSwitches(int node) {
+        return getEdges(node).filter(edge -> adjacency.getKind(edge).isSwitch()).map(adjacency::getElement);
+    }
+
+    public IntStream getEarthingSwitches(int node) {
+        return model.getShuntPoints(node).intStream().filter(model::isSwitch);
+    }
+
+    /** Returns the switches with exactly one terminal in {@code nodes}. */
+    public IntStream getBoundary(IntSet nodes) {
+        return nodes.intStream()
+                .flatMap(node -> getSwitches(node).filter(device -> !nodes.contains(getOtherTerminal(device, node))))
+                .sorted();
+    }
+
+    /** Returns the load-breaking devices that {@code nodes} reach first through closed disconnectors. */
+    public IntStream findEnclosingBreakers(IntStream nodes) {
+        return getBoundary(collectRegion(nodes, this::isClosedDisconnector)).filter(this::isLoadBreaking);
+    }
+
+    public IntStream getNodes() {
+        return IntStream.range(0, model.getNodes().size());
+    }
+
+    public IntStream getSourceNodes() {
+        return getNodes().filter(this::hasSource);
+    }
+
+    public boolean hasSource(int node) {
+        return !model.getNodeSources(node).isEmpty();
+    }
+
+    /** Returns the loads at {@code node} whose supply matters. */
+    public IntStream getCustomerLoads(int node) {
+        return model.getNodeCustomers(node).intStream();
+    }
+
+    /** Returns whether a line, transformer, source or load ends at {@code node}. */
+    public boolean isCircuitTerminal(int node) {
+        return hasSource(node)
+                || !model.getNodeLoads(node).isEmpty()
+                || getEdges(node).anyMatch(edge -> !adjacency.getKind(edge).isSwitch());
+    }
+
+    /** Returns whether {@code node} joins several bays in the normal state, as a busbar or the corner of a ring does. */
+    public boolean isJunction(int node) {
+        return getSwitches(node).filter(this::isNormallyClosed).count() >= MIN_JUNCTION_DEGREE;
+    }
+
+    /** Returns the nodes that no switch separates from {@code node}. */
+    public IntSet collectEquipment(int node) {
+        return collectRegion(IntStream.of(node), device -> false);
+    }
+
+    /** Returns the nodes that {@code start} reaches through lines, transformers and the switches that {@code isPassable}. */
+    public IntSet collectRegion(IntStream start, IntPredicate isPassable) {
+        IntSet region = new IntLinkedOpenHashSet();
+        searchRegion(start, isPassable, node -> !region.add(node));
+        return region;
+    }
+
+    /** As {@link #collectRegion}, for a large region. */
+    public BitSet markRegion(IntStream start, IntPredicate isPassable) {
+        BitSet region = new BitSet();
+        traverseNodes(start, isPassable, true, region, node -> false);
+        return region;
+    }
+
+    /** Returns the nodes that {@code node} reaches through the switches that {@code isPassable} alone. */
+    public IntSet collectSwitchgear(int node, IntPredicate isPassable) {
+        IntSet region = new IntLinkedOpenHashSet();
+        traverseNodes(IntStream.of(node), isPassable, false, new BitSet(), other -> !region.add(other));
+        return region;
+    }
+
+    /** Returns the smallest region around {@code nodes} that can be isolated. An open breaker is not isolation. */
+    public IntSet collectIsolationZone(IntSet nodes) {
+        return collectRegion(nodes.intStream(), this::isBreaker);
+    }
+
+    /** Visits the same nodes as {@link #collectRegion}, breadth first, and returns true as soon as one {@code isTarget}. */
+    public boolean searchRegion(IntStream start, IntPredicate isPassable, IntPredicate isTarget) {
+        return traverseNodes(start, isPassable, true, new BitSet(), isTarget);
+    }
+
+    private boolean traverseNodes(
+            IntStream start, IntPredicate isPassable, boolean crossesBranches, BitSet visited, IntPredicate isTarget) {
+        IntArrayList queue = IntArrayList.toList(start.distinct());
+        queue.forEach(visited::set);
+        for (int index = 0; index < queue.size(); index++) {
+            int node = queue.getInt(index);
+            if (isTarget.test(node)) {
+                return true;
+            }
+            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                EdgeKind kind = adjacency.getKind(edge);
+                int target = adjacency.getTarget(edge);
+                if (!visited.get(target)
+                        && (kind.isSwitch()
+                                ? isPassable.test(adjacency.getElement(edge))
+                                : crossesBranches && kind != EdgeKind.EXTERNAL)) {
+                    visited.set(target);
+                    queue.add(target);
+                }
+            }
+        }
+        return false;
+    }
+
+    private IntStream getEdges(int node) {
+        return IntStream.range(adjacency.getFirstEdge(node), adjacency.getFirstEdge(node + 1));
+    }
+}

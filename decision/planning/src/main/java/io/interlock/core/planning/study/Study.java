@@ -1,0 +1,129 @@
+package io.interlock.core.planning.study;
+
+import io.interlock.core.api.Permit;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.Reason;
+import io.interlock.core.kernel.network.Command;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.SafetyChecker;
+import io.interlock.core.state.order.OrderRules;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of the live topology on which commands are checked and applied in order. Outstanding permits stay outstanding.
+ * Planning reaches the rules only through this class.
+ */
+public final class Study {
+    private final InterlockState state;
+    private final TopologyState topology;
+    private final SafetyChecker checker;
+    private final NodeGraph graph;
+    private final UndoLog undoLog;
+    private final VoltageFollower voltages;
+    private final BitSet movedDevices = new BitSet();
+
+    public Study(InterlockState state) {
+        this.state = state;
+        topology = state.getTopology().copy();
+        checker = state.createChecker(topology);
+        graph = new NodeGraph(topology);
+        undoLog = new UndoLog(topology);
+        voltages = new VoltageFollower(graph, undoLog);
+    }
+
+    public NodeGraph getGraph() {
+        return graph;
+    }
+
+    public Command resolveCommand(String deviceId, Action action, boolean synchronize) {
+        return checker.resolveCommand(deviceId, action, synchronize);
+    }
+
+    /** Returns the reasons that refuse {@code command}. */
+    public List<Reason> checkCommand(Command command) {
+        return checker.checkCommand(command).reasons();
+    }
+
+    /** Returns the reasons that refuse a portable earth at {@code node}. */
+    public List<Reason> checkPortableEarth(int node) {
+        return checker.checkPortableEarth(node);
+    }
+
+    /**
+     * Moves a device without a check, and returns the nodes that this energizes or de-energizes. An unknown position
+     * stays unknown, since no report would confirm the move.
+     */
+    public IntList applyCommand(Command command) {
+        if (graph.isUnknown(command.device())) {
+            return IntList.of();
+        }
+        if (!hasMoved(command.device())) {
+            undoLog.flipBits(movedDevices, IntList.of(command.device()));
+        }
+        undoLog.setReading(command.device(), command.isClose() ? Reading.CLOSED : Reading.OPEN);
+        return voltages.followSwitch(command.device());
+    }
+
+    /** Returns why no order may carry out {@code command}, or null. A switch that the study has moved may move again. */
+    public @Nullable String findCloseObstacle(Command command) {
+        return command.isClose() && !hasMoved(command.device())
+                ? OrderRules.findCloseObstacle(state, command.device())
+                : null;
+    }
+
+    /** Removes {@code permit}, and moves its device even if that is in travel. This cannot be rolled back. */
+    public void assumeExecution(Permit permit) {
+        Command command = resolveCommand(permit.device(), permit.action(), permit.synchronize());
+        topology.removeOutstanding(command.device(), permit.id());
+        if (topology.getReading(command.device()) == Reading.INTERMEDIATE) {
+            topology.setReading(command.device(), Reading.OPEN);
+        }
+        applyCommand(command);
+    }
+
+    /** Removes the outstanding permits, and makes the position of their devices unknown instead. This cannot be rolled back. */
+    public void replacePermitsByUnknownPositions() {
+        for (int device : topology.listOutstandingDevices()) {
+            topology.getOutstanding(device).forEach(permit -> topology.removeOutstanding(device, permit.permitId()));
+            if (!graph.isUnknown(device)) {
+                topology.setReading(device, Reading.UNCONFIRMED);
+            }
+        }
+    }
+
+    /** Makes the sensors at {@code node} unknown, because the last command may or may not have energized it. */
+    public void invalidateSensors(int node) {
+        GridModel model = graph.getModel();
+        model.getShuntPoints(node)
+                .intStream()
+                .filter(point -> !model.isSwitch(point) && !graph.isUnknown(point))
+                .forEach(sensor -> undoLog.setReading(sensor, Reading.UNCONFIRMED));
+    }
+
+    public boolean hasMoved(int device) {
+        return movedDevices.get(device);
+    }
+
+    public int createSavepoint() {
+        return undoLog.createSavepoint();
+    }
+
+    /** Undoes every command since {@code savepoint}. */
+    public void rollBack(int savepoint) {
+        undoLog.rollBack(savepoint);
+    }
+
+    public boolean isEnergized(int node) {
+        return voltages.getEnergizedNodes().get(node);
+    }
+
+    public BitSet copyEnergizedNodes() {
+        return (BitSet) voltages.getEnergizedNodes().clone();
+    }
+}

@@ -1,2 +1,0 @@
-/** A copy of the live state on which commands are checked and applied. Nothing here yields a permit. */
-package io.interlock.core.study;

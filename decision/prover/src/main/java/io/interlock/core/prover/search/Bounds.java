@@ -1,0 +1,180 @@
+package io.interlock.core.prover.search;
+
+import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Domain;
+import io.interlock.core.kernel.logic.Formula.Literal;
+import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.prover.search.PathFinder.Outcome;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Refutes single literals in the certain and the possible graph, lists domains, and remembers the results. */
+final class Bounds {
+    /** The searches of a formula advance in rounds, whose limits are numbers of visited nodes. */
+    static final int FIRST_VISIT_LIMIT = 8;
+
+    static final int LIMIT_FACTOR = 4;
+
+    /** Refuting the formula of one more disconnector takes about this many steps. */
+    private static final int STEPS_PER_DISCONNECTOR = 64;
+
+    private static final int MIN_TRAVELING_DOMAIN_VISITS = 512;
+
+    private final SearchCache cache;
+    /** The value that a point needs for a path to be possible. */
+    private final Truth possibleBound;
+
+    private final Map<Atom, Attempt> positiveAttempts = new HashMap<>();
+    private final Map<Domain, Attempt> domainAttempts = new HashMap<>();
+    private @Nullable SearchCache domainCache;
+
+    /** The state of the search for the step that refutes one literal or lists one domain. */
+    static final class Attempt {
+        long limit;
+        boolean isComplete;
+
+        @Nullable
+        PathSearch search;
+
+        @Nullable
+        Step step;
+
+        IntList elements = IntList.of();
+
+        /** The attempt for the negated literal. */
+        Attempt negation = this;
+
+        /** The node that requires the literal, if {@link #requiringCase} is the current case of a {@link FormulaTree}. */
+        FormulaTree.@Nullable Node requiringNode;
+
+        @Nullable
+        Object requiringCase;
+    }
+
+    Bounds(WorldSet worlds, Workspace workspace) {
+        this(new SearchCache(worlds, workspace), Truth.UNCERTAIN);
+    }
+
+    private Bounds(SearchCache cache, Truth possibleBound) {
+        this.cache = cache;
+        this.possibleBound = possibleBound;
+    }
+
+    /** Returns exact bounds for the world in which, of the uncertain points, just {@code activePoints} are active. */
+    Bounds restrictToWorld(IntList activePoints) {
+        return new Bounds(cache.withValues(activePoints, true), Truth.TRUE);
+    }
+
+    boolean isExact() {
+        return possibleBound == Truth.TRUE;
+    }
+
+    WorldSet getWorlds() {
+        return cache.worlds;
+    }
+
+    SearchCache getCache() {
+        return cache;
+    }
+
+    Attempt getAttempt(Literal literal) {
+        Attempt positive = positiveAttempts.computeIfAbsent(literal.atom(), unused -> {
+            Attempt attempt = new Attempt();
+            attempt.negation = new Attempt();
+            attempt.negation.negation = attempt;
+            return attempt;
+        });
+        return literal.isPositive() ? positive : positive.negation;
+    }
+
+    /** A refutation counts only once {@code visitLimit} covers its check, so that a smaller one is preferred. */
+    void searchLiteral(Literal literal, Attempt attempt, long visitLimit, Budget budget) {
+        if (attempt.isComplete || attempt.limit >= visitLimit) {
+            return;
+        }
+        Atom atom = literal.atom();
+        if (attempt.search == null) {
+            attempt.search = cache.startSearch(atom, literal.isPositive() ? possibleBound : Truth.TRUE);
+        }
+        Outcome outcome = budget.advanceSearch(attempt.search, visitLimit);
+        attempt.limit = visitLimit;
+        if (outcome == Outcome.LIMIT_REACHED) {
+            return;
+        }
+        if ((outcome == Outcome.FOUND) == literal.isPositive()) {
+            attempt.isComplete = true;
+        } else if (isExact() || attempt.search.getProofSize() <= visitLimit) {
+            attempt.isComplete = true;
+            attempt.step = literal.isPositive()
+                    ? new Step.Cut(atom, outcome == Outcome.TARGET_EXHAUSTED)
+                    : new Step.Path(atom, attempt.search.getResult().edges());
+        }
+    }
+
+    /** Lists all traveling disconnectors of the grid once the search for those of a domain costs more than they would. */
+    Attempt searchDomain(Domain domain, long visitLimit, Budget budget) {
+        Attempt attempt = domainAttempts.computeIfAbsent(domain, unused -> new Attempt());
+        if (attempt.isComplete || attempt.limit >= visitLimit) {
+            return attempt;
+        }
+        Facts facts = cache.worlds.getFacts();
+        if (domain.feature() == TRAVELING_DISCONNECTOR && attempt.limit >= MIN_TRAVELING_DOMAIN_VISITS) {
+            IntList elements = domain.listAllTravelingDisconnectors(facts);
+            budget.addSteps(elements.size());
+            if ((long) STEPS_PER_DISCONNECTOR * elements.size() < visitLimit) {
+                return completeDomain(attempt, new Step.Enumeration(domain, true), elements);
+            }
+        }
+        RegionSearch region =
+                getDomainCache().getRegion(domain.frame(), domain.start(), new Barrier(domain.barrierFeatures()));
+        long limit = Math.min(visitLimit, region.getVisitCount() + budget.requireVisits());
+        while (!region.isComplete() && region.getVisitCount() < limit) {
+            region.advanceTo(limit);
+        }
+        budget.requireSteps();
+        attempt.limit = visitLimit;
+        return region.isComplete() && region.getVisitCount() <= visitLimit
+                ? completeDomain(attempt, new Step.Enumeration(domain, false), listElements(domain, region))
+                : attempt;
+    }
+
+    /** The operands of a quantifier are numbered in the kernel's order, so a domain that has any is listed by its code. */
+    private IntList listElements(Domain domain, RegionSearch region) {
+        SearchGraph graph = getDomainCache().getGraph(domain.frame(), Truth.TRUE);
+        Atom atom = new Atom(domain.frame(), domain.start(), domain.feature(), IdIndex.ABSENT, null);
+        for (int index = 0; index < region.getAcceptedCount(); index++) {
+            if (graph.isTarget(atom, region.getAcceptedNode(index))) {
+                return requireNonNull(
+                        domain.listElements(cache.worlds.getFacts(), cache.workspace.traversal(), Long.MAX_VALUE));
+            }
+        }
+        return IntList.of();
+    }
+
+    private static Attempt completeDomain(Attempt attempt, Step.Enumeration step, IntList elements) {
+        attempt.isComplete = true;
+        attempt.elements = elements;
+        attempt.step = step;
+        return attempt;
+    }
+
+    /** A domain is defined on all worlds of the facts. */
+    private SearchCache getDomainCache() {
+        if (domainCache == null) {
+            domainCache = cache.worlds.hasAssumptions()
+                    ? new SearchCache(new WorldSet(cache.worlds.getFacts()), cache.workspace)
+                    : cache;
+        }
+        return domainCache;
+    }
+}

@@ -1,0 +1,83 @@
+package io.interlock.core.prover.search;
+
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.ProofChecker;
+import io.interlock.core.kernel.logic.Truth;
+
+/** The work limit of one search. It counts steps, not time, so that a search is reproducible. */
+final class Budget {
+    /** Creating a part of a formula takes as long as visiting this many nodes of the grid. */
+    static final long STEPS_PER_FORMULA = 4;
+
+    private final Workspace workspace;
+    private final long firstStep;
+    private final long stepLimit;
+
+    /** Ends a search without a result. */
+    static final class ExhaustedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        ExhaustedException() {
+            super(null, null, false, false);
+        }
+    }
+
+    Budget(Workspace workspace, long stepLimit) {
+        this.workspace = workspace;
+        this.stepLimit = stepLimit;
+        firstStep = workspace.getStepCount();
+    }
+
+    /** Throws {@link ExhaustedException} if the kernel would reject another split at {@code depth}. */
+    static void requireDepth(int depth) {
+        if (depth >= ProofChecker.MAX_DEPTH / 2) {
+            throw new ExhaustedException();
+        }
+    }
+
+    long getStepLimit() {
+        return stepLimit;
+    }
+
+    long getUsedSteps() {
+        return workspace.getStepCount() - firstStep;
+    }
+
+    /** Counts work other than graph searches. */
+    void addSteps(long stepCount) {
+        workspace.meter().addSteps(stepCount);
+    }
+
+    /** Returns the steps that are left, or throws {@link ExhaustedException}. */
+    long requireSteps() {
+        long remainingSteps = stepLimit - getUsedSteps();
+        if (remainingSteps <= 0) {
+            throw new ExhaustedException();
+        }
+        return remainingSteps;
+    }
+
+    /** As {@link #requireSteps}, in nodes of an {@link Exploration}. */
+    long requireVisits() {
+        return Workspace.VISITS_PER_STEP * (Math.min(requireSteps(), Integer.MAX_VALUE) + 4L);
+    }
+
+    /** Continues {@code search}. The outcome is LIMIT_REACHED only if it needs more than {@code visitLimit}. */
+    PathFinder.Outcome advanceSearch(PathSearch search, long visitLimit) {
+        PathFinder.Outcome outcome = search.advanceTo(Math.min(visitLimit, search.getVisitCount() + requireVisits()));
+        if (outcome == PathFinder.Outcome.LIMIT_REACHED) {
+            requireSteps();
+        }
+        return outcome;
+    }
+
+    PathFinder.Result findPath(SearchCache cache, Atom atom, Truth bound, long visitLimit) {
+        PathSearch search = cache.startSearch(atom, bound);
+        advanceSearch(search, visitLimit);
+        return search.getResult();
+    }
+
+    Workspace getWorkspace() {
+        return workspace;
+    }
+}

@@ -1,0 +1,17 @@
+package io.interlock.core.prover.search;
+
+import io.interlock.core.kernel.logic.Formula;
+
+/** Decides one formula within a budget. Every search of a check goes through the solver of its {@link Workspace}. */
+@FunctionalInterface
+interface FormulaSolver {
+    FormulaSolver SEARCHING = (formula, bounds, budget) -> {
+        try {
+            return new CaseSearch(formula, bounds, budget).findSolution();
+        } catch (Budget.ExhaustedException e) {
+            return new Solution.Undecided();
+        }
+    };
+
+    Solution solveFormula(Formula formula, Bounds bounds, Budget budget);
+}

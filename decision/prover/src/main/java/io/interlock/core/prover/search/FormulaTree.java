@@ -1,0 +1,399 @@
+package io.interlock.core.prover.search;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Formula.Junction;
+import io.interlock.core.kernel.logic.Formula.Literal;
+import io.interlock.core.kernel.logic.Formula.Quantifier;
+import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.Truth;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A formula during a search: with its deferred parts and quantifiers expanded on demand, with one operand selected in
+ * each disjunction that the current case splits, and evaluated by the {@link Bounds}.
+ */
+final class FormulaTree {
+    private final Bounds bounds;
+    private final Budget budget;
+    private final Node root;
+
+    private final List<Node> requiredNodes = new ArrayList<>();
+    /** Identifies the current case in the attempts that it requires. */
+    private Object currentCase = new Object();
+    /** The number of the current evaluation, within which a decided value stays. */
+    private int evaluationNumber;
+
+    FormulaTree(Formula formula, Bounds bounds, Budget budget) {
+        this.bounds = bounds;
+        this.budget = budget;
+        root = new Node(formula, null);
+    }
+
+    /** Starts to evaluate the case that the selected operands give. */
+    void enterCase() {
+        currentCase = new Object();
+        evaluationNumber++;
+        requiredNodes.clear();
+        root.collectRequired();
+    }
+
+    /**
+     * Returns FALSE if the bounds, or a literal that is required with both signs, refute the current case, and UNCERTAIN
+     * if that needs a search of more than {@code visitLimit} nodes.
+     */
+    Truth evaluateCase(long visitLimit) {
+        // An evaluation expands nodes, which may require further literals.
+        while (root.evaluateWithin(bounds, visitLimit) != Truth.FALSE) {
+            int requiredCount = requiredNodes.size();
+            root.collectRequired();
+            if (requiredNodes.size() == requiredCount) {
+                break;
+            }
+            evaluationNumber++;
+        }
+        return root.value;
+    }
+
+    /** Returns the literals that the current case requires. */
+    List<Literal> listRequiredLiterals() {
+        List<Literal> literals = new ArrayList<>(requiredNodes.size());
+        requiredNodes.forEach(node -> literals.add((Literal) node.formula));
+        return literals;
+    }
+
+    /** Returns the required positive literals. */
+    List<Literal> listRequiredPaths() {
+        List<Literal> literals = new ArrayList<>();
+        for (Node node : requiredNodes) {
+            if (node.formula instanceof Literal literal && literal.isPositive()) {
+                literals.add(literal);
+            }
+        }
+        return literals;
+    }
+
+    /** Adds the enumerations and the splits that make the literals of {@code core} required. */
+    void collectPremises(Set<Literal> core, Set<Step> steps, Set<Node> splits) {
+        for (Node node : requiredNodes) {
+            if (core.contains((Literal) node.formula)) {
+                node.collectPremises(steps, splits);
+            }
+        }
+    }
+
+    /** Returns, of the undecided disjunctions that the current case requires, one with the fewest possible operands. */
+    @Nullable
+    Node findSmallestDisjunction() {
+        return root.findSmallestDisjunction();
+    }
+
+    /** Returns a disjunction that the current case requires, and of which only one operand is possible. */
+    @Nullable
+    Node findUnitDisjunction() {
+        return root.findUnitDisjunction();
+    }
+
+    /** Returns null if the current case is true in {@code world}, and otherwise a part that it requires and that is false. */
+    @Nullable
+    Node findViolatedNode(Bounds world) {
+        evaluationNumber++;
+        for (long limit = Bounds.FIRST_VISIT_LIMIT;
+                root.evaluateWithin(world, limit) == Truth.UNCERTAIN;
+                limit *= Bounds.LIMIT_FACTOR) {
+            budget.requireSteps();
+        }
+        if (root.value == Truth.TRUE) {
+            return null;
+        }
+        Node node = root;
+        while (!(node.formula instanceof Literal) && (node.isAll || node.selectedOperand != null)) {
+            node.isExpansionEnabled = true;
+            node = node.findOperand(Truth.FALSE);
+        }
+        return node;
+    }
+
+    /** Describes the world for which {@link #findViolatedNode} has just returned null. */
+    Solution.Witness createWitness(IntList activePoints) {
+        Solution.Witness witness = new Solution.Witness(activePoints, new ArrayList<>(), new IntArrayList());
+        root.extendWitness(witness);
+        return witness;
+    }
+
+    /** For a refuted case, adds the steps that refute it, and the splits that the refutation relies on. */
+    void collectRefutation(Set<Step> steps, Set<Node> splits) {
+        root.collectRefutation(steps, splits);
+    }
+
+    /** One occurrence of a subformula. */
+    final class Node {
+        private final Formula formula;
+        private final @Nullable Node parent;
+        private final boolean isAll;
+        private @Nullable List<Node> operands;
+        private @Nullable Node selectedOperand;
+        private Bounds.@Nullable Attempt attempt;
+
+        /** False for a universal quantifier, which is large and rarely needed, until a world has violated it. */
+        private boolean isExpansionEnabled;
+
+        /** FALSE if refuted, TRUE if the bounds cannot refute it, and UNCERTAIN while a search is incomplete. */
+        private Truth value = Truth.UNCERTAIN;
+
+        private int valueNumber;
+
+        /** Whether the bounds alone refute it, so that it is false in every case and world. */
+        private boolean isRefuted;
+
+        private Node(Formula formula, @Nullable Node parent) {
+            this.formula = formula;
+            this.parent = parent;
+            isAll = formula instanceof Junction junction
+                    ? junction.isAll()
+                    : !(formula instanceof Quantifier quantifier) || quantifier.isAll();
+            isExpansionEnabled = !(formula instanceof Quantifier && isAll);
+        }
+
+        List<Node> getOperands() {
+            return operands == null ? List.of() : operands;
+        }
+
+        boolean isRefuted() {
+            return isRefuted;
+        }
+
+        /** Restricts this disjunction to {@code operand}, or with null ends that restriction. */
+        void selectOperand(@Nullable Node operand) {
+            selectedOperand = operand;
+        }
+
+        /** Adds the enumerations and the splits that make this node required. */
+        void collectPremises(Set<Step> steps, Set<Node> splits) {
+            for (Node node = parent; node != null; node = node.parent) {
+                if (node.attempt != null) {
+                    steps.add(requireNonNull(node.attempt.step));
+                }
+                if (node.selectedOperand != null) {
+                    splits.add(node);
+                }
+            }
+        }
+
+        IntList listOperandIndices() {
+            IntList indices = parent == null ? new IntArrayList() : parent.listOperandIndices();
+            if (parent != null) {
+                indices.add(parent.getOperands().indexOf(this));
+            }
+            return indices;
+        }
+
+        private List<Node> getCaseOperands() {
+            return selectedOperand == null ? getOperands() : List.of(selectedOperand);
+        }
+
+        /** A shortcut only helps the bounds. A world needs no path for it. */
+        private boolean isRedundant() {
+            return formula instanceof Formula.Deferred deferred && deferred.isRedundant;
+        }
+
+        private void collectRequired() {
+            if (formula instanceof Literal literal) {
+                Bounds.Attempt required = getAttempt(literal);
+                if (!currentCase.equals(required.requiringCase)) {
+                    required.requiringCase = currentCase;
+                    required.requiringNode = this;
+                    requiredNodes.add(this);
+                }
+            } else if (isExpansionEnabled && !isRedundant() && (isAll || selectedOperand != null)) {
+                getCaseOperands().forEach(Node::collectRequired);
+            }
+        }
+
+        private Bounds.Attempt getAttempt(Literal literal) {
+            attempt = attempt == null ? bounds.getAttempt(literal) : attempt;
+            return attempt;
+        }
+
+        private @Nullable Node findSmallestDisjunction() {
+            if (value != Truth.UNCERTAIN || operands == null || isRedundant()) {
+                return null;
+            } else if (!isAll && selectedOperand == null) {
+                return this;
+            }
+            Node smallest = null;
+            for (Node operand : getCaseOperands()) {
+                Node candidate = operand.findSmallestDisjunction();
+                if (candidate != null
+                        && (smallest == null || candidate.countPossibleOperands() < smallest.countPossibleOperands())) {
+                    smallest = candidate;
+                }
+            }
+            return smallest;
+        }
+
+        private @Nullable Node findUnitDisjunction() {
+            if (!isExpansionEnabled || isRedundant()) {
+                return null;
+            } else if (!isAll && selectedOperand == null) {
+                return countPossibleOperands() == 1 ? this : null;
+            }
+            for (Node operand : getCaseOperands()) {
+                Node unit = operand.findUnitDisjunction();
+                if (unit != null) {
+                    return unit;
+                }
+            }
+            return null;
+        }
+
+        private int countPossibleOperands() {
+            int count = 0;
+            for (Node operand : getOperands()) {
+                count += operand.value == Truth.FALSE ? 0 : 1;
+            }
+            return count;
+        }
+
+        /** Adds the steps that make this node false, and the splits below it that they rely on. */
+        void collectRefutation(Set<Step> steps, Set<Node> splits) {
+            if (attempt != null && attempt.step != null) {
+                steps.add(attempt.step);
+            } else if (formula instanceof Literal literal) {
+                requireNonNull(getAttempt(literal).negation.requiringNode).collectPremises(steps, splits);
+            }
+            if (selectedOperand != null && !isRefuted) {
+                splits.add(this);
+            }
+            for (Node operand : isRefuted ? getOperands() : getCaseOperands()) {
+                if (isRefuted ? operand.isRefuted : operand.value == Truth.FALSE) {
+                    operand.collectRefutation(steps, splits);
+                    if (isAll) {
+                        return;
+                    }
+                }
+            }
+        }
+
+        private Node findOperand(Truth expected) {
+            return getCaseOperands().stream()
+                    .filter(operand -> operand.value == expected)
+                    .findFirst()
+                    .orElseThrow();
+        }
+
+        private void extendWitness(Solution.Witness witness) {
+            if (formula instanceof Literal literal) {
+                witness.literals().add(literal);
+            } else if (isAll) {
+                getOperands().stream()
+                        .filter(operand -> !operand.isRedundant())
+                        .forEach(operand -> operand.extendWitness(witness));
+            } else {
+                Node operand = findOperand(Truth.TRUE);
+                if (attempt != null) {
+                    witness.elements().add(attempt.elements.getInt(getOperands().indexOf(operand)));
+                }
+                operand.extendWitness(witness);
+            }
+        }
+
+        /** {@code scope} is the bounds of this tree, or those of one world. */
+        private Truth evaluateWithin(Bounds scope, long visitLimit) {
+            if (isRefuted || (valueNumber == evaluationNumber && value != Truth.UNCERTAIN)) {
+                return value;
+            }
+            valueNumber = evaluationNumber;
+            budget.addSteps(1);
+            if (scope.isExact() && isRedundant() && isRequired()) {
+                value = Truth.TRUE;
+            } else if (formula instanceof Literal literal) {
+                value = evaluateLiteral(literal, scope, visitLimit);
+            } else {
+                value = isExpansionEnabled || scope.isExact() ? evaluateOperands(scope, visitLimit) : Truth.TRUE;
+            }
+            isRefuted = value == Truth.FALSE && !scope.isExact() && isRefutedByBounds();
+            return value;
+        }
+
+        private boolean isRequired() {
+            return parent == null || ((parent.isAll || parent.selectedOperand != null) && parent.isRequired());
+        }
+
+        private boolean isRefutedByBounds() {
+            if (formula instanceof Literal literal) {
+                return getAttempt(literal).step != null;
+            }
+            for (Node operand : getOperands()) {
+                if (operand.isRefuted == isAll) {
+                    return isAll;
+                }
+            }
+            return !isAll;
+        }
+
+        private Truth evaluateLiteral(Literal literal, Bounds scope, long visitLimit) {
+            Bounds.Attempt own = getAttempt(literal);
+            if (own.step != null || currentCase.equals(own.negation.requiringCase)) {
+                return Truth.FALSE;
+            }
+            if (scope.isExact() && currentCase.equals(own.requiringCase)) {
+                return Truth.TRUE;
+            }
+            Bounds.Attempt current = scope.isExact() ? scope.getAttempt(literal) : own;
+            scope.searchLiteral(literal, current, visitLimit, budget);
+            return current.isComplete ? Truth.of(current.step == null) : Truth.UNCERTAIN;
+        }
+
+        private Truth evaluateOperands(Bounds scope, long visitLimit) {
+            if (operands == null && !createOperands(visitLimit)) {
+                return Truth.UNCERTAIN;
+            }
+            Truth result = Truth.of(isAll);
+            for (Node operand : getCaseOperands()) {
+                // A deferred operand waits while short searches of those before it may still decide the junction.
+                if (result == Truth.UNCERTAIN
+                        && visitLimit <= Bounds.FIRST_VISIT_LIMIT * Bounds.LIMIT_FACTOR
+                        && (operand.formula instanceof Formula.Deferred || !operand.isExpansionEnabled)
+                        && operand.operands == null) {
+                    continue;
+                }
+                // A domain can be as large as the grid, so its search stays a round behind the undecided operands
+                // before it.
+                boolean lags =
+                        result == Truth.UNCERTAIN && operand.formula instanceof Quantifier && operand.operands == null;
+                Truth operandValue =
+                        operand.evaluateWithin(scope, lags ? visitLimit / Bounds.LIMIT_FACTOR : visitLimit);
+                if (operandValue == Truth.of(!isAll)) {
+                    return operandValue;
+                }
+                result = operandValue == Truth.UNCERTAIN ? operandValue : result;
+            }
+            return result;
+        }
+
+        private boolean createOperands(long visitLimit) {
+            List<Node> nodes = new ArrayList<>();
+            if (formula instanceof Quantifier quantifier) {
+                attempt = bounds.searchDomain(quantifier.getDomain(), visitLimit, budget);
+                if (!attempt.isComplete) {
+                    return false;
+                }
+                attempt.elements.forEach(element -> nodes.add(new Node(quantifier.createBody(element), this)));
+            } else if (formula instanceof Formula.Deferred deferred) {
+                nodes.add(new Node(deferred.getFormula(), this));
+            } else {
+                ((Junction) formula).operands().forEach(operand -> nodes.add(new Node(operand, this)));
+            }
+            budget.addSteps(Budget.STEPS_PER_FORMULA * nodes.size());
+            operands = nodes;
+            return true;
+        }
+    }
+}

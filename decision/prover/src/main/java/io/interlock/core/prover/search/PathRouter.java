@@ -1,0 +1,96 @@
+package io.interlock.core.prover.search;
+
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Formula.Literal;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.GridModel;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a world for a conjunction greedily, by closing one path after another. */
+record PathRouter(List<Literal> literals, Budget budget) {
+    /** The search for a certain path only improves a world, so it is short. */
+    static final int CERTAIN_PATH_VISITS = 384;
+
+    private static final int MAX_COMPONENT_SIZE = 2_048;
+
+    /** Adds the uncertain points of a path for each of {@code required}. Returns the first that has none, or null. */
+    @Nullable
+    Literal closePaths(SearchCache cache, List<Literal> required, IntList points) {
+        for (Literal literal : required) {
+            SearchCache current = cache.withValues(points, true);
+            if (!points.isEmpty()
+                    && budget.findPath(current, literal.atom(), Truth.TRUE, CERTAIN_PATH_VISITS)
+                            .isFound()) {
+                continue;
+            }
+            Barrier barrier = Barrier.deriveFrom(literals, literal.atom(), current.worlds);
+            Atom atom = literal.atom().withoutFeatures(barrier.features());
+            PathFinder.Result path = findPathAvoiding(current, atom, barrier);
+            if (!path.isFound()) {
+                return literal;
+            }
+            addUncertainPoints(current.worlds, atom, path, points);
+        }
+        return null;
+    }
+
+    /** Returns the nodes, from its start, at which a path of {@code atom} is blocked by {@code points}. */
+    IntList listCollisions(SearchCache cache, Atom atom, IntList points) {
+        WorldSet worlds = cache.worlds;
+        Barrier barrier = Barrier.deriveFrom(literals, atom, worlds);
+        PathFinder.Result path = findPathAvoiding(cache, atom.withoutFeatures(barrier.features()), barrier);
+        WorldSet closed = worlds.withValues(points, true);
+        BarrierFilter filter = createFilter(closed, atom, Barrier.deriveFrom(literals, atom, closed));
+        Adjacency adjacency = worlds.getFacts().getModel().getAdjacency();
+        IntList nodes = new IntArrayList();
+        path.edges().forEach(edge -> {
+            // The nodes of one certain component are equivalent.
+            if (worlds.getEdgeValue(atom.frame(), edge) == Truth.UNCERTAIN && !filter.test(adjacency.getTarget(edge))) {
+                nodes.add(adjacency.getTarget(edge));
+            }
+        });
+        return nodes;
+    }
+
+    /** Adds the points of {@code path}, from its start, that are uncertain in {@code worlds}. */
+    static void addUncertainPoints(WorldSet worlds, Atom atom, PathFinder.Result path, IntList points) {
+        GridModel model = worlds.getFacts().getModel();
+        path.edges().forEach(edge -> {
+            if (worlds.getEdgeValue(atom.frame(), edge) == Truth.UNCERTAIN) {
+                points.add(model.getAdjacency().getElement(edge));
+            }
+        });
+        if (!worlds.isTarget(atom, path.endNode(), Truth.TRUE)) {
+            model.getShuntPoints(path.endNode())
+                    .intStream()
+                    .filter(point -> worlds.givesFeature(atom.frame(), point, atom.features(), Truth.UNCERTAIN))
+                    .limit(1)
+                    .forEach(points::add);
+        }
+    }
+
+    private PathFinder.Result findPathAvoiding(SearchCache cache, Atom atom, Barrier barrier) {
+        WorldSet worlds = cache.worlds;
+        if (barrier.equals(Barrier.NONE)) {
+            return budget.findPath(cache, atom, Truth.UNCERTAIN, Long.MAX_VALUE);
+        }
+        if (barrier.nodes().contains(atom.start())) {
+            return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
+        }
+        PathFinder.Result path = budget.getWorkspace()
+                .pathFinder()
+                .findPathWithin(worlds, atom, budget.requireVisits(), createFilter(worlds, atom, barrier));
+        budget.requireSteps();
+        return path;
+    }
+
+    private BarrierFilter createFilter(WorldSet worlds, Atom atom, Barrier barrier) {
+        return new BarrierFilter(budget.getWorkspace(), worlds, atom.frame(), barrier, MAX_COMPONENT_SIZE);
+    }
+}

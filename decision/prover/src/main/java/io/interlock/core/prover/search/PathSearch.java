@@ -1,0 +1,136 @@
+package io.interlock.core.prover.search;
+
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.prover.search.PathFinder.Outcome;
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.jspecify.annotations.Nullable;
+
+/** A resumable search for a path of one atom. If its targets can be listed, it also proceeds from them. */
+public final class PathSearch {
+    /** A path to a feature is usually short, so the targets are listed only after this many visits. */
+    private static final int MAX_ONE_SIDED_VISITS = 24;
+
+    private static final int TARGETS_PER_VISIT = 8;
+
+    private final SearchGraph graph;
+    private final Atom atom;
+    private final Exploration forward;
+    private @Nullable Exploration backward;
+    /** The numbers of the nodes of each side that are known not to end the search. */
+    private int forwardCount;
+
+    private int backwardCount;
+    private long nextListingCount;
+    private Outcome outcome = Outcome.LIMIT_REACHED;
+    private PathFinder.@Nullable Result path;
+
+    PathSearch(SearchGraph graph, Atom atom) {
+        this(
+                graph,
+                atom,
+                graph.getExploration(atom.start()),
+                atom.isConnection() ? graph.getExploration(atom.target()) : null);
+    }
+
+    PathSearch(SearchGraph graph, Atom atom, Exploration forward, @Nullable Exploration backward) {
+        this.graph = graph;
+        this.atom = atom;
+        this.forward = forward;
+        this.backward = backward;
+        nextListingCount = atom.ignoredNodes() == null ? 0 : Long.MAX_VALUE;
+    }
+
+    /** Continues until the search ends, or its sides have together visited {@code visitLimit} nodes. */
+    public Outcome advanceTo(long visitLimit) {
+        boolean isGuided = (atom.features() & Feature.SOURCE) != 0;
+        while (outcome == Outcome.LIMIT_REACHED && !findEnd()) {
+            Exploration other = backward;
+            if (forward.isExhausted()
+                    && (other == null || !other.isExhausted() || forward.getSize() <= other.getSize())) {
+                outcome = Outcome.START_EXHAUSTED;
+            } else if (other != null && other.isExhausted()) {
+                outcome = Outcome.TARGET_EXHAUSTED;
+            } else if (other == null) {
+                if (forward.getExpandedCount() >= visitLimit) {
+                    break;
+                }
+                forward.expandNode(isGuided);
+            } else {
+                Exploration side = forward.getExpandedCount() <= other.getExpandedCount() ? forward : other;
+                if (2L * side.getExpandedCount() >= visitLimit) {
+                    break;
+                }
+                side.expandNode(false);
+            }
+        }
+        return outcome;
+    }
+
+    long getVisitCount() {
+        return backward == null
+                ? forward.getExpandedCount()
+                : 2L * Math.min(forward.getExpandedCount(), backward.getExpandedCount());
+    }
+
+    /** Returns the result so far. */
+    public PathFinder.Result getResult() {
+        return path == null ? new PathFinder.Result(outcome) : path;
+    }
+
+    /** Returns the nodes that the start is known to reach. */
+    public IntList listReachedNodes() {
+        return forward.listNodes();
+    }
+
+    /** For a search that has ended, returns the number of nodes that the kernel visits to check its result. */
+    int getProofSize() {
+        return path != null
+                ? path.edges().size()
+                : (outcome == Outcome.START_EXHAUSTED ? forward : requireNonNull(backward)).getSize();
+    }
+
+    /** Examines the nodes that either side has reached since the last call, also for other atoms. */
+    private boolean findEnd() {
+        if (backward == null && forward.getExpandedCount() >= nextListingCount) {
+            backward = graph.findTargetExploration(atom, TARGETS_PER_VISIT * nextListingCount);
+            nextListingCount = nextListingCount == 0 ? MAX_ONE_SIDED_VISITS : 4 * nextListingCount;
+        }
+        Exploration other = backward;
+        if (other == null) {
+            for (; forwardCount < forward.getSize(); forwardCount++) {
+                int node = forward.getNode(forwardCount);
+                if (graph.isTarget(atom, node)) {
+                    return endAt(forward.tracePath(forwardCount), node);
+                }
+            }
+            return false;
+        }
+        for (; forwardCount < forward.getSize(); forwardCount++) {
+            int node = forward.getNode(forwardCount);
+            if (other.containsNode(node)) {
+                return joinSides(forwardCount, other, other.findNumber(node));
+            }
+        }
+        for (; backwardCount < other.getSize(); backwardCount++) {
+            int node = other.getNode(backwardCount);
+            if (forward.containsNode(node)) {
+                return joinSides(forward.findNumber(node), other, backwardCount);
+            }
+        }
+        return false;
+    }
+
+    private boolean joinSides(int forwardNumber, Exploration other, int backwardNumber) {
+        IntList edges = forward.tracePath(forwardNumber);
+        return endAt(edges, other.appendReturnPath(backwardNumber, edges));
+    }
+
+    private boolean endAt(IntList edges, int endNode) {
+        outcome = Outcome.FOUND;
+        path = new PathFinder.Result(outcome, edges, endNode);
+        return true;
+    }
+}

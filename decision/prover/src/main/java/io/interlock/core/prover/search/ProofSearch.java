@@ -1,0 +1,239 @@
+package io.interlock.core.prover.search;
+
+import static io.interlock.core.kernel.logic.Formula.not;
+import static java.util.Objects.requireNonNull;
+
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.kernel.Claim;
+import io.interlock.core.kernel.Prover;
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Status;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The prover for one check. It keeps the result for each claim, from which a decision is explained and logged. */
+public final class ProofSearch implements Prover {
+    /** The steps for a result that cannot change the outcome. See journal/proofs.md. */
+    private static final long SHORT_SEARCH_STEPS = 20_000;
+
+    /** The steps for a detail of a refusal that no override can lift. */
+    private static final long DETAIL_SEARCH_STEPS = 10_000;
+
+    /** The number of values of the unknown readings that a proof for an opening tries. */
+    private static final int MAX_SELECTION_COUNT = 4;
+
+    /** The steps for a proof that only saves later work. */
+    private static final long OPTIONAL_SEARCH_STEPS = 1_500;
+
+    private final Workspace workspace;
+    private long stepLimit;
+    private final Predicate<ReasonCode> isLocked;
+    private final IdentityHashMap<Claim, Solution> solutions = new IdentityHashMap<>();
+    private final Map<ReasonCode, List<Step>> commandProofs = new EnumMap<>(ReasonCode.class);
+    private final Map<Facts, Bounds> boundsByFacts = new HashMap<>();
+    private long remainingConflictSteps;
+    private boolean provesPermitsInFull;
+    private boolean isRefused;
+
+    /** {@code stepLimit} applies to each rule of the command, and to all conflicts together. */
+    public ProofSearch(Workspace workspace, long stepLimit) {
+        this(workspace, stepLimit, rule -> false);
+    }
+
+    /** Once a rule that {@code isLocked} is violated, the other results only add detail, and get short searches. */
+    public ProofSearch(Workspace workspace, long stepLimit, Predicate<ReasonCode> isLocked) {
+        this.isLocked = isLocked;
+        this.workspace = workspace;
+        this.stepLimit = stepLimit;
+        remainingConflictSteps = stepLimit;
+    }
+
+    @Override
+    public List<Step> findProof(Claim claim) {
+        Solution solution = switch (claim.kind()) {
+            case PASSES_WITHOUT_SENSORS -> solveBriefly(claim.formula(), claim.facts());
+            case COMMAND_PASSES, NO_FURTHER_ELEMENT ->
+                selectUnknownValues(claim, solveFormula(claim.formula(), claim.facts()));
+            case INDEPENDENT_OF_UNKNOWNS, ALREADY_VIOLATED ->
+                solveFormula(not(claim.formula()), claim.facts()) instanceof Solution.Witness witness
+                        ? proveForPositions(not(claim.formula()), claim.facts(), witness.activePoints())
+                        : new Solution.Undecided();
+            case PERMIT_PASSES, LEMMA ->
+                solveWithin(
+                        claim.formula(),
+                        claim.facts(),
+                        new Budget(workspace, Math.min(stepLimit, OPTIONAL_SEARCH_STEPS)));
+            case PERMIT_STILL_PASSES, NO_CONFLICT -> selectUnknownValues(claim, solveConflict(claim));
+        };
+        putSolution(claim, solution);
+        if (claim.kind() == Claim.Kind.COMMAND_PASSES
+                && solution instanceof Solution.Witness
+                && isLocked.test(claim.rule())) {
+            isRefused = true;
+            stepLimit = Math.min(stepLimit, DETAIL_SEARCH_STEPS);
+            remainingConflictSteps = stepLimit;
+        }
+        return solution instanceof Solution.Proof(List<Step> steps) ? steps : List.of();
+    }
+
+    void putSolution(Claim claim, Solution solution) {
+        solutions.put(claim, solution);
+        if (claim.kind() == Claim.Kind.COMMAND_PASSES) {
+            commandProofs.compute(
+                    claim.rule(), (rule, previous) -> solution instanceof Solution.Proof proof ? proof.steps() : null);
+        }
+    }
+
+    /** After an undecided conflict, the search continues for a certain one. */
+    @Override
+    public boolean endsSearch(Claim conflict) {
+        return getSolution(conflict) instanceof Solution.Witness || remainingConflictSteps <= 0;
+    }
+
+    /** Returns the result for a claim that the kernel has asked about. */
+    public Solution getSolution(Claim claim) {
+        return solutions.getOrDefault(claim, new Solution.Undecided());
+    }
+
+    /** For a claim that the kernel did not accept, returns whether no world is known that contradicts it. */
+    public boolean isUndecided(Claim claim) {
+        return !(getSolution(claim) instanceof Solution.Witness);
+    }
+
+    /** Returns the proofs of the command's own rules. */
+    public Map<ReasonCode, List<Step>> getCommandProofs() {
+        return commandProofs;
+    }
+
+    public Solution solveFormula(Formula formula, Facts facts) {
+        return solveWithin(formula, facts, new Budget(workspace, stepLimit));
+    }
+
+    /** As {@link #solveFormula}, with a low limit, for a detail of an explanation. */
+    public Solution solveBriefly(Formula formula, Facts facts) {
+        return solveWithin(formula, facts, createShortBudget(0));
+    }
+
+    /** Returns true only if {@code formula} is false where, of the uncertain points, just {@code activePoints} are active. */
+    public boolean isFalseInWorld(Formula formula, Facts facts, IntList activePoints) {
+        Bounds bounds = getBounds(facts);
+        try {
+            return new FormulaTree(formula, bounds, createShortBudget(0))
+                            .findViolatedNode(bounds.restrictToWorld(activePoints))
+                    != null;
+        } catch (Budget.ExhaustedException e) {
+            return false;
+        }
+    }
+
+    private Budget createShortBudget(long furtherSteps) {
+        return new Budget(workspace, isRefused ? DETAIL_SEARCH_STEPS : SHORT_SEARCH_STEPS + furtherSteps);
+    }
+
+    private Bounds getBounds(Facts facts) {
+        return boundsByFacts.computeIfAbsent(facts, key -> new Bounds(new WorldSet(key), workspace));
+    }
+
+    /** Returns true only if, after some of the commands on {@code permittedDevices}, no unknown reading can make {@code formula} false. */
+    public boolean holdsForAllUnknowns(Formula formula, Facts facts, int[] permittedDevices) {
+        if (!(solveBriefly(formula, facts) instanceof Solution.Witness witness)) {
+            return false;
+        }
+        // A device that already reads the target position of its permits stays there.
+        IntList closedDevices =
+                IntArrayList.toList(IntStream.of(permittedDevices).filter(device -> {
+                    int status = facts.getStatus(device);
+                    boolean readsClosed = (status & Status.ACTIVE) != 0;
+                    return (status & (readsClosed ? Status.OPEN_PERMIT : Status.CLOSE_PERMIT)) == 0
+                            ? readsClosed
+                            : witness.activePoints().contains(device);
+                }));
+        return proveForPositions(formula, facts, closedDevices) instanceof Solution.Proof;
+    }
+
+    /**
+     * Tries to prove that, with the permitted devices as in the world of {@code activePoints}, {@code formula} holds
+     * whatever the unknown readings are. A witness has values of the unknown readings that avoid the formula.
+     */
+    public Solution proveForPositions(Formula formula, Facts facts, IntList activePoints) {
+        return solveSelection(not(formula), facts, new Step.PermitPositions(new IntOpenHashSet(activePoints)));
+    }
+
+    /**
+     * Where a witness relies on unknown values that the proof may select, tries values that avoid it. They may fail for
+     * other positions of the permitted devices, for which it then tries again.
+     */
+    private Solution selectUnknownValues(Claim claim, Solution solution) {
+        Solution result = solution;
+        for (int count = 0; count < MAX_SELECTION_COUNT; count++) {
+            if (!(result instanceof Solution.Witness witness)
+                    || witness.literals().stream()
+                            .noneMatch(literal -> literal.atom().frame().mode() == Mode.UNKNOWN_SELECTED)
+                    || !(proveForPositions(claim.formula(), claim.facts(), witness.activePoints())
+                            instanceof Solution.Witness safe)) {
+                return result;
+            }
+            result = solveSelection(
+                    claim.formula(), claim.facts(), new Step.UnknownValues(new IntOpenHashSet(safe.activePoints())));
+        }
+        return result instanceof Solution.Proof ? result : new Solution.Undecided();
+    }
+
+    private Solution solveSelection(Formula formula, Facts facts, Step.Selection selection) {
+        Solution solution = solveWithin(
+                formula,
+                new Bounds(WorldSet.ofSelection(facts, selection), workspace),
+                createShortBudget(facts.getModel().getNodes().size()));
+        return solution instanceof Solution.Proof(List<Step> steps)
+                ? new Solution.Proof(
+                        Stream.concat(Stream.of(selection), steps.stream()).toList())
+                : solution;
+    }
+
+    /** Gives every permit a full search for a proof of its own, which another replica may have had in its cache. */
+    public void enableFullPermitProofs() {
+        provesPermitsInFull = true;
+    }
+
+    private Solution solveConflict(Claim claim) {
+        if (claim.kind() == Claim.Kind.PERMIT_STILL_PASSES && provesPermitsInFull) {
+            return solveFormula(claim.formula(), claim.facts());
+        }
+        // Few permits in a silent station have a proof of their own.
+        if (claim.kind() == Claim.Kind.PERMIT_STILL_PASSES
+                && Status.isSilent(claim.facts()
+                        .getStatus(requireNonNull(claim.permit()).command().device()))) {
+            return new Solution.Undecided();
+        }
+
+        Budget budget = new Budget(
+                workspace,
+                claim.kind() == Claim.Kind.NO_CONFLICT
+                        ? Math.max(remainingConflictSteps / 4, stepLimit / 256)
+                        : Math.min(remainingConflictSteps, SHORT_SEARCH_STEPS / 4));
+        Solution solution = solveWithin(claim.formula(), claim.facts(), budget);
+        remainingConflictSteps -= budget.getUsedSteps();
+        return solution;
+    }
+
+    private Solution solveWithin(Formula formula, Facts facts, Budget budget) {
+        return solveWithin(formula, getBounds(facts), budget);
+    }
+
+    private Solution solveWithin(Formula formula, Bounds bounds, Budget budget) {
+        return workspace.getSolver().solveFormula(formula, bounds, budget);
+    }
+}

@@ -1,0 +1,145 @@
+package io.interlock.core.prover.search;
+
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+
+/**
+ * Predicts a {@link Traversal} of the kernel: the nodes that it accepts, and its steps. Unlike the kernel's, it is
+ * resumable, records nothing and looks up edges in a {@link SearchGraph}, so a failed attempt costs little.
+ */
+final class RegionSearch {
+    private final SearchGraph certain;
+    private final SearchGraph possible;
+    private final Adjacency adjacency;
+    private final Atom barrierAtom;
+    private final int[] barrierNodes;
+    private final List<Atom> partialAtoms;
+
+    /** The parts of the barrier that have blocked a component. */
+    private final IntSet usedNodes = new IntArraySet();
+
+    private int usedFeatures;
+    private boolean usesPartialAtoms;
+
+    private final NodeSet reachedNodes = new NodeSet();
+    private final NodeSet blockedNodes = new NodeSet();
+    private final IntArrayList seeds;
+    /** The accepted nodes, followed by those of the certain component that is being examined. */
+    private final IntArrayList nodes = new IntArrayList();
+
+    private int acceptedCount;
+    private int expandedCount;
+    private int seedIndex;
+    private int seedCountBeforeComponent;
+    private long visitCount;
+
+    /** {@code certain} and {@code possible} are the two graphs of one frame. */
+    RegionSearch(SearchGraph certain, SearchGraph possible, IntList starts, Barrier barrier) {
+        this.certain = certain;
+        this.possible = possible;
+        adjacency = certain.worlds.getFacts().getModel().getAdjacency();
+        barrierAtom = new Atom(certain.frame, IdIndex.ABSENT, barrier.features(), IdIndex.ABSENT, null);
+        barrierNodes = barrier.nodes().toIntArray();
+        partialAtoms = barrier.partialAtoms();
+        seeds = new IntArrayList(starts);
+    }
+
+    /** Returns a part of the barrier that gives the same region, and keeps those of its features that are in {@code keptFeatures}. */
+    Barrier getUsedBarrier(int keptFeatures) {
+        return new Barrier(
+                usedFeatures | (barrierAtom.features() & keptFeatures),
+                usedNodes,
+                usesPartialAtoms ? partialAtoms : List.of());
+    }
+
+    long getVisitCount() {
+        return visitCount;
+    }
+
+    boolean isComplete() {
+        return acceptedCount == nodes.size() && seedIndex == seeds.size();
+    }
+
+    int getAcceptedCount() {
+        return acceptedCount;
+    }
+
+    int getAcceptedNode(int index) {
+        return nodes.getInt(index);
+    }
+
+    /** Continues until it has accepted more nodes, is complete, or has visited {@code visitLimit} nodes in all. */
+    void advanceTo(long visitLimit) {
+        while (visitCount < visitLimit && startComponent()) {
+            visitCount++;
+            certain.workspace.addVisits(1);
+            if (!expandNode(nodes.getInt(expandedCount++))) {
+                for (int index = acceptedCount; index < nodes.size(); index++) {
+                    blockedNodes.addNode(nodes.getInt(index));
+                }
+                nodes.size(acceptedCount);
+                expandedCount = acceptedCount;
+                seeds.size(seedCountBeforeComponent);
+            } else if (expandedCount == nodes.size()) {
+                acceptedCount = expandedCount;
+                return;
+            }
+        }
+    }
+
+    /** Returns whether a component is being examined. */
+    private boolean startComponent() {
+        while (acceptedCount == nodes.size() && seedIndex < seeds.size()) {
+            int seed = seeds.getInt(seedIndex++);
+            if (reachedNodes.addNode(seed)) {
+                nodes.add(seed);
+                seedCountBeforeComponent = seeds.size();
+            }
+        }
+        return acceptedCount < nodes.size();
+    }
+
+    /** Returns false if {@code node} certainly reaches the barrier. */
+    private boolean expandNode(int node) {
+        for (int barrierNode : barrierNodes) {
+            if (node == barrierNode) {
+                usedNodes.add(node);
+                return false;
+            }
+        }
+        if (certain.isTarget(barrierAtom, node)) {
+            usedFeatures = barrierAtom.features();
+            return false;
+        }
+        if (certain.worlds.isAnyTarget(certain.frame, node, partialAtoms)) {
+            usesPartialAtoms = true;
+            return false;
+        }
+        int size = nodes.size();
+        int endEdge = adjacency.getFirstEdge(node + 1);
+        for (int edge = adjacency.getFirstEdge(node); edge < endEdge; edge++) {
+            int neighbor = adjacency.getTarget(edge);
+            if (certain.isConducting(edge)) {
+                if (reachedNodes.addNode(neighbor)) {
+                    nodes.add(neighbor);
+                } else if (blockedNodes.containsNode(neighbor)) {
+                    return false;
+                }
+            } else if (possible.isConducting(edge)) {
+                seeds.add(neighbor);
+            }
+        }
+        if ((barrierAtom.features() & Feature.SOURCE) != 0) {
+            adjacency.preferSourceward(nodes, expandedCount - 1, size);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,38 @@
+package io.interlock.core.prover.search;
+
+import io.interlock.core.kernel.logic.WorkMeter;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** How much the state thread may search in one attempt to decide a request. See journal/two-tiers.md. */
+public final class SearchAttempt {
+    /** About 4 ms. A smaller request costs the state thread more with a worker's help than without. */
+    private static final long STEP_LIMIT = 40_000;
+
+    /** Limits all work, that of the kernel and the texts included. */
+    public static final SearchAttempt FIRST = new SearchAttempt(null, false);
+
+    private final @Nullable SearchHints hints;
+    private final boolean isLast;
+
+    private SearchAttempt(@Nullable SearchHints hints, boolean isLast) {
+        this.hints = hints;
+        this.isLast = isLast;
+    }
+
+    /** Limits only the searches that {@code hints} do not answer. If {@code isLast}, those may stay undecided. */
+    public static SearchAttempt withHints(SearchHints hints, boolean isLast) {
+        return new SearchAttempt(hints, isLast);
+    }
+
+    /** Returns the result of {@code check} on {@code workspace}, or null if it needs a worker. Never null in a last attempt. */
+    public <T> @Nullable T runCheck(Workspace workspace, Supplier<T> check) {
+        try {
+            return hints == null
+                    ? workspace.getWorkMeter().runWithin(STEP_LIMIT, check)
+                    : workspace.runWith(new HintedSolver(hints, STEP_LIMIT, isLast), Long.MAX_VALUE, check);
+        } catch (WorkMeter.LimitExceededException | HintedSolver.MissingHintException e) {
+            return null;
+        }
+    }
+}

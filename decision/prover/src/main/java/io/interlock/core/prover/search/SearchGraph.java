@@ -1,0 +1,188 @@
+package io.interlock.core.prover.search;
+
+import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
+
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Status;
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.EdgeKind;
+import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The certain or the possible graph of one frame, with the searches that have been started in it. All atoms with the same
+ * start share one {@link Exploration}. It is valid only until the state changes.
+ */
+public final class SearchGraph {
+    private static final int KIND_COUNT = EdgeKind.values().length;
+    private static final int KNOWN_READING_STATUSES = IntStream.range(0, Integer.SIZE)
+            .map(status -> (status & Status.UNKNOWN) == 0 ? 1 << status : 0)
+            .sum();
+
+    final WorldSet worlds;
+    final Frame frame;
+    final Truth bound;
+    final Workspace workspace;
+
+    private final NetworkState state;
+    private final Adjacency adjacency;
+    /** Has the bit {@code point % 64} for each point whose value may not follow from its status in the state. */
+    private final long overriddenPoints;
+    /** One bit for each status whose value is the same at all other points, those that have been seen, and their values. */
+    private final int uniformStatuses;
+
+    private int knownStatuses = 1 | (1 << Status.ACTIVE);
+    private int conductingStatuses = 1 << Status.ACTIVE;
+    /** One bit for each kind of edge. */
+    private final int conductingKinds;
+
+    private final int switchedKinds;
+    private final List<Exploration> explorations = new ArrayList<>(4);
+
+    /** An edge or a feature counts if its value is at least {@code bound}. */
+    public SearchGraph(Workspace workspace, WorldSet worlds, Frame frame, Truth bound) {
+        this.workspace = workspace;
+        this.worlds = worlds;
+        this.frame = frame;
+        this.bound = bound;
+        Facts facts = worlds.getFacts();
+        state = facts.state();
+        adjacency = facts.getModel().getAdjacency();
+        long points = facts.replacedKey() == IdIndex.ABSENT ? 0 : 1L << facts.replacedKey();
+        for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
+            points |= 1L << position.device();
+        }
+        overriddenPoints = points;
+        uniformStatuses = worlds.hasAssumptions()
+                ? 0
+                : facts.checkVersion() == OutstandingCommand.NO_RETENTION ? -1 : KNOWN_READING_STATUSES;
+        conductingKinds = selectKinds(frame.view(), Truth.TRUE);
+        switchedKinds = selectKinds(frame.view(), Truth.UNCERTAIN);
+    }
+
+    /** Starts a search for a path of {@code atom}, whose frame must be this graph's. */
+    public PathSearch startSearch(Atom atom) {
+        return new PathSearch(this, atom);
+    }
+
+    /** Returns all nodes that {@code start} reaches, in a list that must not be changed. */
+    public IntList listComponent(int start) {
+        Exploration exploration = getExploration(start);
+        while (!exploration.isExhausted()) {
+            exploration.expandNode(false);
+        }
+        return exploration.listNodes();
+    }
+
+    Exploration getExploration(int start) {
+        Exploration exploration = findExploration(start);
+        return exploration == null ? addExploration(start, IntList.of(start)) : exploration;
+    }
+
+    /** Returns the search from all nodes with one of {@code features}, or null unless they are at most {@code maxCount}. */
+    @Nullable
+    Exploration findTargetExploration(Atom atom, long maxCount) {
+        int key = -atom.features();
+        Exploration exploration = findExploration(key);
+        if (exploration != null) {
+            return exploration;
+        }
+        // No sensor is certainly live if live sensors are taken as unknown, and a search for one would flood the grid.
+        if (atom.features() == Feature.LIVE_SENSOR
+                && bound == Truth.TRUE
+                && frame.mode() == Mode.WORLD
+                && !worlds.hasAssumptions()
+                && worlds.getFacts().substitution() == Facts.Substitution.LIVE_SENSORS_UNKNOWN) {
+            return addExploration(key, IntList.of());
+        }
+        boolean isEarth = (atom.features() & ~(EARTH | REPORTED_EARTH)) == 0;
+        if (isEarth && workspace.earthIndex().countClosedEarths() > maxCount) {
+            return null;
+        }
+        IntList candidates = isEarth && bound == Truth.TRUE
+                ? workspace.earthIndex().listCandidates(worlds, frame, maxCount)
+                : worlds.getFacts().listCarrierNodes(atom.features());
+        if (candidates == null || candidates.size() > maxCount) {
+            return null;
+        }
+        workspace.addVisits(candidates.size());
+        IntList targets = new IntArrayList(candidates.size());
+        for (int index = 0; index < candidates.size(); index++) {
+            if (isTarget(atom, candidates.getInt(index))) {
+                targets.add(candidates.getInt(index));
+            }
+        }
+        // The kernel starts a cut from all candidates.
+        return bound != Truth.TRUE && targets.size() < candidates.size() ? null : addExploration(key, targets);
+    }
+
+    boolean isConducting(int edge) {
+        int kindBit = 1 << adjacency.getKindOrdinal(edge);
+        if ((switchedKinds & kindBit) == 0) {
+            return (conductingKinds & kindBit) != 0;
+        }
+        int point = adjacency.getElement(edge);
+        int statusBit = 1 << state.getStatus(point);
+        return ((knownStatuses & statusBit) != 0 && (overriddenPoints & (1L << point)) == 0)
+                ? (conductingStatuses & statusBit) != 0
+                : evaluateSwitch(point, statusBit);
+    }
+
+    /** Most nodes can have none of the features, which costs less to see than their value. */
+    boolean isTarget(Atom atom, int node) {
+        int features = atom.features();
+        return (workspace.guide().mayHaveFeature(node, features, state, overriddenPoints)
+                        || ((features & Feature.TAGS) != 0 && hasTag(state.getNodeKey(node))))
+                && worlds.isTarget(atom, node, bound);
+    }
+
+    private static int selectKinds(View view, Truth value) {
+        int kinds = 0;
+        for (int kind = 0; kind < KIND_COUNT; kind++) {
+            kinds |= view.getValue(kind) == value ? 1 << kind : 0;
+        }
+        return kinds;
+    }
+
+    private boolean hasTag(int key) {
+        return state.getStatus(key) != 0 || key == worlds.getFacts().replacedKey();
+    }
+
+    private boolean evaluateSwitch(int point, int statusBit) {
+        boolean isClosed = worlds.getPointValue(frame, point).isAtLeast(bound);
+        if ((overriddenPoints & (1L << point)) == 0) {
+            knownStatuses |= statusBit & uniformStatuses;
+            conductingStatuses |= isClosed ? statusBit : 0;
+        }
+        return isClosed;
+    }
+
+    private @Nullable Exploration findExploration(int key) {
+        for (int index = 0; index < explorations.size(); index++) {
+            if (explorations.get(index).key == key) {
+                return explorations.get(index);
+            }
+        }
+        return null;
+    }
+
+    private Exploration addExploration(int key, IntList starts) {
+        explorations.add(new Exploration(this, key, starts, null));
+        return explorations.getLast();
+    }
+}

@@ -1,0 +1,87 @@
+package io.interlock.core.prover.search;
+
+import io.interlock.core.kernel.logic.Traversal;
+import io.interlock.core.kernel.logic.WorkMeter;
+import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.model.GridModel;
+import java.util.function.Supplier;
+
+/** What the searches on one state share. Not thread-safe. */
+public final class Workspace {
+    /** An {@link Exploration} visits this many nodes in the time that the kernel needs for one. */
+    static final int VISITS_PER_STEP = 4;
+
+    private static final int VISITS_PER_CHARGE = 4 * VISITS_PER_STEP;
+
+    private final GridModel model;
+    private final Traversal traversal;
+    private final EarthIndex earthIndex;
+    private final SearchGuide guide;
+    private final WorkMeter meter;
+    private FormulaSolver solver = FormulaSolver.SEARCHING;
+    private int unchargedVisitCount;
+
+    public Workspace(NetworkState state, SearchGuide guide, WorkMeter meter) {
+        this.guide = guide;
+        this.meter = meter;
+        model = state.getModel();
+        traversal = new Traversal(state.getModel(), meter);
+        earthIndex = new EarthIndex(state, guide);
+    }
+
+    public Traversal traversal() {
+        return traversal;
+    }
+
+    public PathFinder pathFinder() {
+        return new PathFinder(this);
+    }
+
+    public long getStepCount() {
+        return meter.getStepCount();
+    }
+
+    WorkMeter getWorkMeter() {
+        return meter;
+    }
+
+    GridModel getModel() {
+        return model;
+    }
+
+    FormulaSolver getSolver() {
+        return solver;
+    }
+
+    /** Runs {@code check} with {@code checkSolver} for its searches, and within {@code stepLimit}. */
+    <T> T runWith(FormulaSolver checkSolver, long stepLimit, Supplier<T> check) {
+        FormulaSolver outerSolver = solver;
+        solver = checkSolver;
+        try {
+            return meter.runWithin(stepLimit, check);
+        } finally {
+            solver = outerSolver;
+        }
+    }
+
+    EarthIndex earthIndex() {
+        return earthIndex;
+    }
+
+    SearchGuide guide() {
+        return guide;
+    }
+
+    WorkMeter meter() {
+        return meter;
+    }
+
+    void addVisits(int count) {
+        unchargedVisitCount += count;
+        if (unchargedVisitCount >= VISITS_PER_CHARGE) {
+            int stepCount = unchargedVisitCount / VISITS_PER_STEP;
+            unchargedVisitCount = 0;
+            meter.addSteps(stepCount);
+        }
+    }
+}

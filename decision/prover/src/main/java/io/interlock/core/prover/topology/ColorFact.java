@@ -1,0 +1,34 @@
+package io.interlock.core.prover.topology;
+
+import static io.interlock.core.kernel.network.Feature.EARTH;
+import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
+import static io.interlock.core.kernel.network.Feature.REPORTED_LIVE_SENSOR;
+import static io.interlock.core.kernel.network.Feature.SOURCE;
+import static io.interlock.core.kernel.network.Feature.VOLTAGE;
+
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.View;
+
+/** The five reachability facts that determine the color of a node. */
+enum ColorFact {
+    IS_ENERGIZED(View.CONDUCTING, Mode.CERTAIN, VOLTAGE),
+    MAY_BE_ENERGIZED(View.CONDUCTING, Mode.POSSIBLE, SOURCE | REPORTED_LIVE_SENSOR),
+    IS_EARTHED(View.WITHOUT_TRANSFORMERS, Mode.CERTAIN, EARTH),
+    MAY_BE_EARTHED(View.WITHOUT_TRANSFORMERS, Mode.POSSIBLE, EARTH),
+    MAY_REACH_LIVE_SENSOR(View.CONDUCTING, Mode.POSSIBLE, LIVE_SENSOR);
+
+    final int features;
+    private final View view;
+    private final Mode mode;
+
+    ColorFact(View view, Mode mode, int features) {
+        this.view = view;
+        this.mode = mode;
+        this.features = features;
+    }
+
+    Frame getFrame() {
+        return new Frame(view, mode, null);
+    }
+}

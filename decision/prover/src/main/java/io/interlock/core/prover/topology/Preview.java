@@ -1,0 +1,11 @@
+package io.interlock.core.prover.topology;
+
+import io.interlock.core.api.ColorChange;
+import java.util.List;
+
+/**
+ * What a command would change on the display.
+ *
+ * @param loadsLost the ids of the loads that would lose certain supply, or their last possible supply
+ */
+public record Preview(List<ColorChange> colorChanges, List<String> loadsLost) {}

@@ -1,0 +1,97 @@
+package io.interlock.core.prover.topology;
+
+import io.interlock.core.api.Reading;
+import io.interlock.core.kernel.Kernel;
+import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.WorkMeter;
+import io.interlock.core.kernel.logic.WorldSet;
+import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.prover.search.ProofCache;
+import io.interlock.core.prover.search.SearchGuide;
+import io.interlock.core.prover.search.Workspace;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link NetworkState} with its kernel and the arrays of its searches. Reads fill caches, on which no permit depends.
+ * An instance is therefore not thread-safe even for reading; give each thread its own {@link #copy}.
+ */
+public final class TopologyState extends NetworkState {
+    private final Kernel kernel;
+    private final SearchGuide guide;
+    private final ProofCache proofCache;
+    private @Nullable Workspace workspace;
+
+    /** Creates a state in which no point has reported. */
+    public TopologyState(GridModel model) {
+        super(model);
+        kernel = new Kernel(this);
+        proofCache = new ProofCache();
+        guide = new SearchGuide(model, new Facts(this).getFeatureIndex());
+    }
+
+    private TopologyState(TopologyState original) {
+        super(original);
+        kernel = original.kernel.copyFor(this);
+        guide = original.guide;
+        proofCache = original.proofCache;
+    }
+
+    public TopologyState copy() {
+        return new TopologyState(this);
+    }
+
+    public ProofCache getProofCache() {
+        return proofCache;
+    }
+
+    public Kernel getKernel() {
+        return kernel;
+    }
+
+    /** Returns the meter that counts and limits all work of the checks on this state. */
+    public WorkMeter getWorkMeter() {
+        return kernel.getWorkMeter();
+    }
+
+    public Workspace getWorkspace() {
+        workspace = workspace == null ? new Workspace(this, guide, getWorkMeter()) : workspace;
+        return workspace;
+    }
+
+    /** Returns the reading to show. A sensor is out of service because its value is wrong, so that value is never shown as valid. */
+    public Reading getPublishedReading(int point) {
+        return isOutOfService(point) ? Reading.BAD_QUALITY : getReading(point);
+    }
+
+    /** Returns all outstanding commands, ordered by device and permit id. */
+    public List<OutstandingCommand> listOutstanding() {
+        return Arrays.stream(listOutstandingDevices())
+                .mapToObj(this::getOutstanding)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Lists the nodes that {@code start} possibly reaches without certainly reaching {@code barrierFeatures}. */
+    public IntList listRegion(Frame frame, int start, int barrierFeatures) {
+        IntList nodes = new IntArrayList();
+        getWorkspace()
+                .traversal()
+                .visitRegion(
+                        new WorldSet(new Facts(this)),
+                        frame,
+                        IntList.of(start),
+                        new Barrier(barrierFeatures, IntSet.of()),
+                        Long.MAX_VALUE,
+                        nodes::add);
+        return nodes;
+    }
+}

@@ -1,7 +1,0 @@
-package io.interlock.core.topology;
-
-/** Whether a color or violation holds in every world or only in some. */
-public enum Certainty {
-    CERTAIN,
-    POSSIBLE
-}

@@ -1,9 +1,0 @@
-package io.interlock.core.topology;
-
-/** The electrical state of a section. {@link #UNDEFINED} means that it reaches both a source and an earth. */
-public enum Color {
-    ENERGIZED,
-    EARTHED,
-    DEAD,
-    UNDEFINED
-}

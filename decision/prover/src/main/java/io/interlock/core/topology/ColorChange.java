@@ -1,4 +1,0 @@
-package io.interlock.core.topology;
-
-/** The effect of a command on the section whose first node has the id {@code section}. */
-public record ColorChange(String section, String name, SectionColor before, SectionColor after) {}

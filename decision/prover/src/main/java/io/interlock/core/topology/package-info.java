@@ -1,2 +1,0 @@
-/** The readings of all points, and the coloring derived from them. */
-package io.interlock.core.topology;

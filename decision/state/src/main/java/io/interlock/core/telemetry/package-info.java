@@ -1,2 +1,0 @@
-/** The reports from stations and the commands sent to them. */
-package io.interlock.core.telemetry;

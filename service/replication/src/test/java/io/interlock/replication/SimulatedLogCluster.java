@@ -1,0 +1,156 @@
+package io.interlock.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.replication.consensus.ReplicatedLogs;
+import io.interlock.replication.storage.SimulatedStorage;
+import io.interlock.transport.simulation.SimulatedWorld;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Replicas r1 to rN on a seeded network and seeded disks. Whichever replica believes that it leads keeps appending. */
+final class SimulatedLogCluster {
+    static final long MILLISECOND_NS = 1_000_000;
+    static final int RECOVERY_TIMEOUT_MS = 5_000;
+
+    final SimulatedWorld world;
+    final CommitHistory history = new CommitHistory();
+    final Map<String, SimulatedLogMember> replicas = new TreeMap<>();
+    private final Map<String, SimulatedStorage> disks = new TreeMap<>();
+    private final Map<String, String> seedAddresses = new TreeMap<>();
+
+    int leaderTimeoutMs = ReplicationSettings.DEFAULT_LEADER_TIMEOUT_MS;
+    int snapshotIntervalEntries = 200;
+    int snapshotBytes = 100;
+    long snapshotDurationNs = 5 * MILLISECOND_NS;
+    long installDurationNs = 5 * MILLISECOND_NS;
+    /** The number of entries appended every 5 ms. */
+    int loadBatchSize = 1;
+
+    Predicate<String> isExpectedFailure = message -> false;
+
+    SimulatedLogCluster(long seed, int replicaCount) {
+        world = new SimulatedWorld(seed);
+        IntStream.rangeClosed(1, replicaCount)
+                .forEach(number -> seedAddresses.put("r" + number, formatAddress("r" + number)));
+        seedAddresses.keySet().forEach(id -> ReplicatedLogs.bootstrap(getDisk(id), id, 1, seedAddresses, null));
+    }
+
+    static String formatAddress(String id) {
+        return id + ":7000";
+    }
+
+    SimulatedStorage getDisk(String id) {
+        return disks.computeIfAbsent(
+                id, key -> new SimulatedStorage(world.createRandom().nextLong()));
+    }
+
+    /** Starts the initial members and waits until they are ready. */
+    SimulatedLogCluster startAll() {
+        seedAddresses.keySet().forEach(this::startReplica);
+        awaitConvergence();
+        return this;
+    }
+
+    SimulatedLogMember startReplica(String id) {
+        return startReplica(id, formatAddress(id));
+    }
+
+    SimulatedLogMember startReplica(String id, String address) {
+        var settings = new ReplicationSettings(id, address, seedAddresses, leaderTimeoutMs, snapshotIntervalEntries);
+        SimulatedLogMember replica = new SimulatedLogMember(this, settings, getDisk(id));
+        replicas.put(id, replica);
+        replica.process.schedulePeriodically(5 * MILLISECOND_NS, () -> {
+            for (int i = 0; i < loadBatchSize && replica.leaderTerm > 0; i++) {
+                replica.appendEntry(40);
+            }
+        });
+        return replica;
+    }
+
+    /** Kills the process of {@code id} and drops its unsynced writes. */
+    void crashReplica(String id) {
+        replicas.get(id).process.kill();
+        getDisk(id).crash();
+    }
+
+    void crashAll() {
+        replicas.keySet().forEach(this::crashReplica);
+    }
+
+    void isolateReplica(String id) {
+        replicas.keySet().forEach(otherId -> world.partition(id, otherId));
+    }
+
+    List<SimulatedLogMember> listLiveReplicas() {
+        return replicas.values().stream()
+                .filter(replica -> replica.process.isAlive())
+                .toList();
+    }
+
+    Optional<SimulatedLogMember> findLeader() {
+        return listLiveReplicas().stream()
+                .filter(replica -> replica.leaderTerm > 0)
+                .max(Comparator.comparingLong(replica -> replica.leaderTerm));
+    }
+
+    SimulatedLogMember getLeader() {
+        return findLeader().orElseThrow();
+    }
+
+    List<SimulatedLogMember> listFollowers() {
+        return listLiveReplicas().stream()
+                .filter(replica -> replica.leaderTerm == 0)
+                .toList();
+    }
+
+    void runForMs(long durationMs) {
+        world.runFor(durationMs * MILLISECOND_NS);
+    }
+
+    /** Runs until {@code condition} holds, and returns the simulated milliseconds that this took. */
+    long waitUntil(BooleanSupplier condition) {
+        long startNs = world.getTimeNs();
+        assertThat(world.runUntil(condition, RECOVERY_TIMEOUT_MS * MILLISECOND_NS))
+                .as(() -> "condition, with "
+                        + listLiveReplicas().stream()
+                                .map(replica -> "\n" + replica.log.getStatus())
+                                .toList())
+                .isTrue();
+        assertThat(world.getFrameErrors()).isEmpty();
+        return (world.getTimeNs() - startNs) / MILLISECOND_NS;
+    }
+
+    /** Waits until every live replica is ready and has applied an entry that is not committed yet. */
+    long awaitConvergence() {
+        int entryCount = history.getEntryCount();
+        return waitUntil(() ->
+                listLiveReplicas().stream().allMatch(replica -> replica.isReady() && replica.entryCount > entryCount));
+    }
+
+    void awaitSuccess(CompletableFuture<Void> request) {
+        waitUntil(request::isDone);
+        request.join();
+    }
+
+    ReplicationException awaitFailure(CompletableFuture<Void> request) {
+        waitUntil(request::isDone);
+        return (ReplicationException) request.exceptionNow();
+    }
+
+    void assertNoProgress() {
+        runForMs(50);
+        int entryCount = history.getEntryCount();
+        runForMs(RECOVERY_TIMEOUT_MS);
+        assertThat(history.getEntryCount()).isEqualTo(entryCount);
+        assertThat(findLeader()).isEmpty();
+        assertThat(listLiveReplicas()).noneMatch(SimulatedLogMember::isReady);
+    }
+}

@@ -1,0 +1,136 @@
+package io.interlock.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.replication.consensus.ReplicatedLogs;
+import io.interlock.replication.storage.SimulatedStorage;
+import io.interlock.transport.Identity;
+import io.interlock.transport.Network;
+import io.interlock.transport.simulation.SimulatedProcess;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** One process of a {@link SimulatedLogCluster}. Its application state is the count and hash of the entries so far. */
+final class SimulatedLogMember implements LogListener {
+    final String id;
+    final SimulatedProcess process;
+    final ReplicatedLog log;
+    final List<byte[]> messages = new ArrayList<>();
+    private final SimulatedLogCluster cluster;
+
+    int entryCount;
+    long stateHash;
+    byte[] lastPayload;
+    /** The term in which this replica may append, or 0. */
+    long leaderTerm;
+
+    int installCount;
+    String fatalError;
+    RuntimeException applyFailure;
+
+    private int nextSequence;
+    private boolean isInstalling;
+    private boolean isTakingSnapshot;
+
+    SimulatedLogMember(SimulatedLogCluster cluster, ReplicationSettings settings, SimulatedStorage disk) {
+        this.cluster = cluster;
+        id = settings.replicaId();
+        process = cluster.world.startProcess(id);
+        Network network = process.createNetwork(new Identity(Identity.Role.REPLICA, id));
+        Executor diskExecutor = disk.createExecutor(process);
+        log = ReplicatedLogs.create(
+                settings,
+                new ReplicationEnvironment(
+                        process, process, diskExecutor, diskExecutor, network, disk, cluster.world.createRandom()));
+        log.start(this);
+    }
+
+    boolean isReady() {
+        return process.isAlive() && log.getStatus().isReady();
+    }
+
+    boolean isClean() {
+        return isReady() && log.getStatus().detail().isEmpty();
+    }
+
+    /** Appends a payload of {@code sizeBytes} that names its term and its position in that term. */
+    byte[] appendEntry(int sizeBytes) {
+        byte[] payload = new byte[sizeBytes];
+        new SplittableRandom(nextSequence).nextBytes(payload);
+        ByteBuffer.wrap(payload).putLong(leaderTerm).putInt(nextSequence++);
+        log.append(leaderTerm, payload);
+        return payload;
+    }
+
+    @Override
+    public void onCommit(long index, long term, byte[] payload) {
+        if (applyFailure != null) {
+            throw applyFailure;
+        }
+        assertThat(isInstalling).isFalse();
+        lastPayload = payload;
+        stateHash = 31 * stateHash + index + Arrays.hashCode(payload);
+        cluster.history.checkCommit(entryCount++, term, payload, stateHash);
+    }
+
+    @Override
+    public void onLeaderChange(long term, String leaderId) {
+        leaderTerm = 0;
+    }
+
+    @Override
+    public void onLeaderReady(long term) {
+        cluster.history.checkLeader(term);
+        leaderTerm = term;
+        nextSequence = 0;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> takeSnapshot(long index) {
+        assertThat(isTakingSnapshot).isFalse();
+        isTakingSnapshot = true;
+        byte[] state = ByteBuffer.allocate(cluster.snapshotBytes)
+                .putInt(entryCount)
+                .putLong(stateHash)
+                .array();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    isTakingSnapshot = false;
+                    return state;
+                },
+                task -> process.schedule(cluster.snapshotDurationNs, task));
+    }
+
+    @Override
+    public CompletableFuture<Void> installSnapshot(long index, byte[] snapshot) {
+        isInstalling = true;
+        return CompletableFuture.runAsync(
+                () -> {
+                    ByteBuffer state = ByteBuffer.wrap(snapshot);
+                    entryCount = state.getInt();
+                    stateHash = state.getLong();
+                    installCount++;
+                    isInstalling = false;
+                },
+                task -> process.schedule(cluster.installDurationNs, task));
+    }
+
+    @Override
+    public void onMessage(String senderId, byte[] payload) {
+        messages.add(payload);
+    }
+
+    @Override
+    public void onFatalError(String message, Throwable cause) {
+        if (!cluster.isExpectedFailure.test(message)) {
+            throw new AssertionError(id + " stopped: " + message, cause);
+        }
+        fatalError = message;
+        process.kill();
+    }
+}

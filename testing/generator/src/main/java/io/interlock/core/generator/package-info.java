@@ -1,2 +1,0 @@
-/** A seeded generator of synthetic grids, for tests, benchmarks and the demo. */
-package io.interlock.core.generator;

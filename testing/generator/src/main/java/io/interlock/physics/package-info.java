@@ -1,2 +1,0 @@
-/** The true electrical state of the grid. It shares no rule or topology code with the checker. */
-package io.interlock.physics;
