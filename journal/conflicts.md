@@ -1,8 +1,57 @@
 # Finding the permits that a command conflicts with
 
-[Proofs](proofs.md) have replaced this design.
+A command must not make an outstanding permit gain a violation. With 10,000 permits, it cannot recheck them all. The first section
+is the design of 3.0.0. The others are that of 1.0.0, which [proofs](proofs.md) replaced.
 
-A command must not make an outstanding permit gain a violation. With 10,000 permits, it cannot recheck them all.
+## Obligations, supports and regions
+
+An obligation is one permit, rule and kind of readings; `Category` is the table of those that count. One with a proof is watched
+under the keys of its support. The others are filed by terminal, and found in the regions that `Exposure` lists for the command.
+If a region needs over 1,024 steps, all unproven obligations of its category are candidates.
+
+On cf77be35, a request of the crowded trace asked only 3.0 questions beyond its own rules. Checking proofs was 12% of the steps,
+and the index at most 14%. Conflict proofs were 62%, nearly all about holds, mostly for dispatched permits. All 13 undecided refusals
+had a hold conflict with a dispatched disconnector in a silent station.
+
+Mean steps per request in the recorded traces. Each row after the second is one change to the second:
+
+| Change | Crowded | Half silent | Restoration | Kept |
+| --- | --- | --- | --- | --- |
+| cf77be35 | 5,671 | 4,194 | 3,150 | |
+| A traveling disconnector exposes only permits on its sourceless sides | 5,664 | 3,623 | 2,915 | yes |
+| Check the state rules without sensors only for a candidate | 5,590 | 3,480 | 2,797 | yes |
+| Regions of 4,096 steps | 5,580 | 4,215 | 3,090 | no |
+| Regions of 16,384 steps | 7,100 | 7,552 | 3,163 | no |
+| No renewal of broken supports | 5,882 | 3,694 | 3,010 | no |
+| No term "was false before" in a gain | 5,855 | 3,906 | 2,915 | no |
+| No quantifier over held loads (unsound, to find the cause) | 4,164 | 3,592 | 2,829 | no |
+
+We had guessed that too many questions were asked. The last row shows the real cause: it cut the crowded trace's undecided refusals
+from 13 to 1. With a draft of the shared cut searches, a quantifier-free bound on that quantifier's gain cut them from 13 to 7, and
+to 0 if the quantifier also counted as true after the movement. Neither is committed: they add trusted code, the second can find
+needless conflicts, and barriers for atoms with ignored nodes aim at the same cause in the search.
+
+**Roofline and next bottleneck.** Without any conflict proof, the crowded trace needs about 2,100 steps a request. The tail is single
+hold searches through a silent area, and up to 12 dispatched disconnectors that are each proven separately for one command.
+
+### Blocked openings
+
+`bench --scenario restoration --permits 1000 --holds 5000 --seed 911 --duration 25`, one run each, before the two kept changes, on a shared machine:
+
+| Silent stations | 0% | 50% | 90% |
+| --- | --- | --- | --- |
+| Blocked of 143 emergency openings | 13 | 13 | 12 |
+| of which `PERMIT_CONFLICT` | 1 | 7 | 7 |
+| Undecided refusals | 0% | 0.29% | 0.91% |
+
+Silence adds 4 points of conflicts, against a target of 1; fewer `DEVICE_RESERVED` refusals hide that in the total. In the crowded
+trace, 119 of 2,087 openings have a conflict, and no opening is refused only as undecided. For 70, the conflict is that a dispatched opening
+could then separate a held section from an earth. The table requires such a conflict, so only a change of the specification removes them.
+
+### An inexact `BYPASS_REMOVAL`
+
+Seed 14889 had an unknown disconnector with a permit to open. The search for unknown values that avoid the violation could select it as
+closed, although the same world had executed that permit. `Mode.isDecidedByPermits` now fixes it at the permit's target.
 
 ## Rejected on paper: a stored proof for each permit
 
