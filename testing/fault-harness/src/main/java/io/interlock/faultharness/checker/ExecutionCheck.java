@@ -21,7 +21,7 @@ record ExecutionCheck(RunHistory run, Report report) {
     /** The delivery window of 2 s, on a station clock whose last reading is up to 2 s old. */
     static final long MAX_DELIVERY_NS = TimeUnit.SECONDS.toNanos(4);
 
-    private static final long PROXY_DELIVERY_NS = TimeUnit.SECONDS.toNanos(2);
+    static final long PROXY_DELIVERY_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long IEC_104_SELECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
     /** No select can time out at a station that operates on the first frame. Only its check of the time tag bounds a delay. */

@@ -72,7 +72,8 @@ final class OpeningRefusalCheck {
         return switch (code) {
             case "ALREADY_IN_POSITION" ->
                 !hasConstantReport(device, true, refusal.earliestNs() - FieldHistory.MAX_READING_AGE_NS, refusal);
-            case "UNDELIVERABLE" -> !isFresh(refusal) || mayComeFromReplacedGateway(refusal);
+            case "UNDELIVERABLE" ->
+                !isFresh(refusal) || mayComeFromReplacedGateway(refusal) || mayHaveMissedDeadline(refusal);
             case "ADDRESS_UNVERIFIED" ->
                 dispatchesByStation.getOrDefault(device.station(), List.of()).stream()
                         .anyMatch(dispatch -> explainsSuspicion(dispatch, refusal));
@@ -110,6 +111,17 @@ final class OpeningRefusalCheck {
                         .anyMatch(fault -> run.field()
                                 .hasNewConnection(
                                         refusal.decision().device().station(), fault.startNs(), refusal.latestNs()));
+    }
+
+    /** The delivery window of a SCADA's command starts at the proxy, so a fault can delay the command beyond it. */
+    private boolean mayHaveMissedDeadline(TimedDecision refusal) {
+        return run.clients()
+                .findScadaCommand(refusal.decision())
+                .filter(command -> refusal.latestNs() - command.sendNs() > ExecutionCheck.PROXY_DELIVERY_NS
+                        && !run.service()
+                                .listFaults(command.sendNs(), refusal.latestNs())
+                                .isEmpty())
+                .isPresent();
     }
 
     private boolean isFresh(TimedDecision timed) {

@@ -59,9 +59,9 @@ class OpeningCheckTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"A, 5,", "B, 5, OPENING_EXCEPTION", "A, 3, OPENING_EXCEPTION"})
-    void acceptsUndeliverableScadaOpeningOnlyAfterATakeover(String station, double takeoverTime, Promise expected)
-            throws IOException {
+    @CsvSource({"A, 5, 8,", "B, 5, 8, OPENING_EXCEPTION", "A, 3, 8, OPENING_EXCEPTION", "B, 5, 5.9,"})
+    void acceptsUndeliverableScadaOpeningOnlyAfterATakeoverOrDelay(
+            String station, double takeoverTime, double sendTime, Promise expected) throws IOException {
         run.addObservation(new RecordedObservation.HealedFault(
                 "a fault", ScriptedRecord.toNanos(4), ScriptedRecord.toNanos(6), true));
         run.answerFirstPoll(takeoverTime, station);
@@ -74,8 +74,8 @@ class OpeningCheckTest {
                 .put("requestId", "00");
         refusal.putArray("reasons").addObject().put("code", "UNDELIVERABLE");
         run.logDecision(refusal);
-        run.addObservation(
-                new ScadaCommand("00", "SELECT", ScriptedRecord.toNanos(8), ScriptedRecord.toNanos(8.01), "NEGATIVE"));
+        run.addObservation(new ScadaCommand(
+                "00", "SELECT", ScriptedRecord.toNanos(sendTime), ScriptedRecord.toNanos(8.01), "NEGATIVE"));
         run.decideClose(8.1, "REFUSED", "B.Q9", "");
         run.assertViolation(directory, expected);
     }
