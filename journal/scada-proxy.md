@@ -73,3 +73,22 @@ cores. In the shorter one, the replicas needed 5 s after their start to elect a 
 - With the repeat check and the deadline removed, a fault check of 12 stations and 8 faults reported 74 repeats, but no late
   execution. A fault that silences a gateway cancels its selections, so few executes can arrive late. `DELAY_SCADA_EXECUTES`
   selects first and then raises the delay gradually. Two of those faults gave 5 late executions without the deadline, and none with it.
+
+## Restoration through a leader kill
+
+`bench --https --scenario restoration --warm-up 12 --duration 25 --kill-leader-after 10`, three seeds, all processes on one otherwise idle machine.
+
+| Path | Commit, cores | Slowest answer (ms) | Requests without a decision, of about 2,450 |
+| --- | --- | --- | --- |
+| `--iec104-stations all` | b2f00cc3, 32 | 225, 260, 235 | 0 |
+| the same | 6533bc42, 8 | 193, 201, 160 | 0 |
+| `--scada-proxy` | 574efe3d, 32 | counted as 10 s | 20, 19, 18 |
+| the same | 6533bc42, 8 | counted as 10 s | 11, 13, 36 |
+
+The proxy misses the target. We guessed that the failures were executes whose selection had ended with the connection of a silent station,
+and the benchmark now sends those through the API. Failures remain, and are not traced. On 8 cores an empty entry's median was 15 to 22 ms,
+so that machine was probably saturated. The next step is to record the cause of each failure on 32 cores.
+
+The storm over IEC 104 on the same 8 cores had a p99 of 21.9, 15.3 and 17.1 ms, against 20.4, 12.8 and 14.5 for an empty entry.
+
+The bound of 5 s on a late execution equalled what the station enforces, so it could not fail. It now needs a pause of the field.

@@ -34,3 +34,12 @@ took effect only at the next poll; and any earlier change on a connection, howev
 
 - An RTU that does not repeat unacknowledged events loses one whose gateway dies before reporting it.
 - An event that t2 forced is lost if its gateway dies before a quorum returns. That matters only for a cache of over 10 s.
+- Open: mixed seed 1281 on 440a5cef believed that cache 2.5 s after an event, after pauses of both gateways and the kill of one.
+  10,000 mixed seeds on 574efe3d had no wrong reading.
+- Events that a reply has overtaken are journaled as two movements without a command, and can raise a false `TRIP`.
+
+## Second reading
+
+- A proxy that started without a quorum had no catalog, and acknowledged events without recording them. Its first poll believed the cache.
+- A fault check of 144 mixed stations and 35 faults refused 4 of 6,712 judged openings with `ADDRESS_UNVERIFIED`. A queued CLOSED event
+  followed the reply OPEN by 115 ms while four closes were stuck. An unconfirmed position within 15 s of a movement now suspects nobody.
