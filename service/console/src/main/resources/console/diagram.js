@@ -116,7 +116,10 @@ export function createDiagram(geometry, onSelect) {
       item.element.classList.toggle("on-path", isOnPath(item));
       item.element.classList.toggle("unknown-cause", isPoint(item.equipment) && unknownIds.includes(item.equipment.id));
     }
-    const firstOnPath = !hasRevealedItem && selected?.station !== geometry.station && symbolItems.find(isOnPath);
+    const firstOnPath =
+      !hasRevealedItem &&
+      selected?.station !== geometry.station &&
+      path.map(({ id }) => symbolItems.find((item) => item.equipment.id === id)).find(Boolean);
     if (firstOnPath && element.isConnected) {
       revealItem(firstOnPath);
     }

@@ -65,7 +65,11 @@ export function createElementLink(kind, id) {
   function showLink() {
     if (lookup.element) {
       const { name, station, stationName } = lookup.element;
-      setChildren(node, createStationLink(`${kind === "SWITCH" ? id : name} at ${stationName}`, station, id, kind));
+      const label = kind === "SWITCH" ? id : name;
+      setChildren(
+        node,
+        createStationLink(label.includes(stationName) ? label : `${label} at ${stationName}`, station, id, kind),
+      );
     }
   }
   if (lookup.element) {

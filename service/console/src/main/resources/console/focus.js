@@ -17,9 +17,15 @@ function recordFocus({ target }) {
   }
 }
 
-function restoreFocus() {
+function restoreFocus(mutations) {
+  if (document.activeElement !== document.body || document.querySelector("dialog[open]")) {
+    return;
+  }
   const depth = focusPath.findIndex(({ element }) => element.isConnected);
-  if (depth > 0 && document.activeElement === document.body && !document.querySelector("dialog[open]")) {
+  if (depth === 0 && mutations.some(({ removedNodes }) => removedNodes[0]?.nodeName === "DIALOG")) {
+    // The browser returns the focus only if no other dialog opened this one.
+    focusPath[0].element.focus({ preventScroll: true });
+  } else if (depth > 0) {
     const parent = focusPath[depth].element;
     const successor = parent.children[focusPath[depth - 1].index];
     const target = successor && !successor.matches(CONTROL_SELECTOR) ? successor : parent;

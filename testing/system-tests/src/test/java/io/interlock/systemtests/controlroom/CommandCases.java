@@ -100,8 +100,8 @@ abstract class CommandCases extends AbstractConsoleCases {
         browser.waitForText(".remedy", "OPEN S5.400.L5.Q9");
         browser.waitForText(".remedy a[href*='select=S5.400.L5.Q9']", "S5.400.L5.Q9 at ");
         browser.saveScreenshot("console");
-        browser.clickElement("aside > .reason .lead a[href*='select=']");
-        browser.waitForElement(".selected:not([data-id='S5.400.L5.Q8'])");
+        browser.clickElement("aside > .reason .lead a[href*='select=S2.400.D2A.Q0']");
+        browser.waitForElement(".selected[data-id='S2.400.D2A.Q0']");
     }
 
     @Test

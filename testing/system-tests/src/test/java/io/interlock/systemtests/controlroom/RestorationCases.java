@@ -17,7 +17,7 @@ abstract class RestorationCases extends AbstractConsoleCases {
         browser.typeText("[name=text]", "s15. ");
         // A later occurrence would stay unacknowledged.
         browser.waitForText("tr:has([data-value=TRIP])", "S15.33.F2.Q0");
-        browser.waitForText("tr:has([data-value=LOADS_LOST])", "S15.F2");
+        browser.waitForText("tr:has([data-value=LOADS_LOST]) a[href*='select=S15.F2']", "feeder F2");
         browser.clickButton("Acknowledge all…");
         browser.clickButton("Acknowledge all");
         browser.waitForText("tr:has([data-value=TRIP]):has([data-value=ACTIVE])", "Acknowledged by operator1");
