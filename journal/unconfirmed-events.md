@@ -34,7 +34,7 @@ took effect only at the next poll; and any earlier change on a connection, howev
 
 - An RTU that does not repeat unacknowledged events loses one whose gateway dies before reporting it.
 - An event that t2 forced is lost if its gateway dies before a quorum returns. That matters only for a cache of over 10 s.
-- Open: mixed seed 1281 on 440a5cef believed that cache 2.5 s after an event, after pauses of both gateways and the kill of one.
+- Not traced: mixed seed 1281, before the last version of the table, believed that cache 2.5 s after an event, after pauses of both gateways and the kill of one.
   10,000 mixed seeds on 574efe3d had no wrong reading.
 - Events that a reply has overtaken are journaled as two movements without a command, and can raise a false `TRIP`.
 
