@@ -361,4 +361,13 @@ close during the travel counted. Since fee8369 the refusal must name the disconn
 `ScadaCheck.isRepetition` now needs a movement that the second dispatch cannot have caused. That is right: otherwise the first
 may have failed, and a retry is allowed.
 
-`FaultRunTest` still has `--planned-outages` and ten times the default leader timeout, and asserts neither time.
+`SECTION_CHANGE` assumed that every point of the device's own station is known when a permit is issued. At a `STATION_WIDE_CACHE`
+station a breaker closed, a disconnector beside it got a permit 1.3 s later, the breaker's contact bounced, and the dispatch passed 3.5 s after
+the close. Cached replies keep such a point unknown for 5 s, and unknown to unknown is no change of version. The check now skips a point
+only if it changed within 7 s before both the issue and the dispatch, at such a station. The logged readings of that run were not kept,
+so the cause is inferred from the times and the station's behavior.
+
+`OPENING_EXCEPTION` accepts a SCADA opening that missed its 2 s delivery deadline during a fault, and now also during the 5 s of recovery
+after it, as `ANSWER_TIME` does. On an overloaded machine, a leader that had just restarted took that long, and its refusal said so.
+
+`FaultRunTest` still has `--planned-outages`, and asserts neither time.

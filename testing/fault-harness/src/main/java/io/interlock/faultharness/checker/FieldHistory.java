@@ -26,6 +26,10 @@ import java.util.stream.Collectors;
 /** The simulator's record: the true and reported value of each point over time, and each movement of a drive. */
 final class FieldHistory {
     static final long MAX_READING_AGE_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** How long a reporting station can take to show a position: its cache, and the age of a reading. */
+    static final long MAX_REPORT_DELAY_NS = TimeUnit.SECONDS.toNanos(5) + MAX_READING_AGE_NS;
+
     private static final long MAX_HIDDEN_TRAVEL_NS = TimeUnit.SECONDS.toNanos(15);
 
     /**
@@ -46,6 +50,7 @@ final class FieldHistory {
     private final Map<String, Long> acceptTimesNs = new HashMap<>();
     private final Map<String, Long> endTimesNs = new HashMap<>();
     private final Set<String> hiddenTravelStations;
+    private final Set<String> cachingStations;
     private final Set<String> slowInterrogationStations;
     private final Set<String> singleFrameStations = new HashSet<>();
     private final Set<String> startingDevices = new HashSet<>();
@@ -58,6 +63,7 @@ final class FieldHistory {
         this.grid = grid;
         this.proofs = proofs;
         hiddenTravelStations = readStations(directory, Set.of("HIDDEN_TRAVEL"));
+        cachingStations = readStations(directory, Set.of("STATION_WIDE_CACHE"));
         singleFrameStations.addAll(readStations(directory, Set.of("OPERATE_ON_SELECT")));
         singleFrameStations.addAll(readStations(directory, Set.of("DIRECT_EXECUTE")));
         slowInterrogationStations = readStations(directory, Set.of("SLOW_LINK", "UNLISTED_POINTS"));
@@ -205,6 +211,11 @@ final class FieldHistory {
         boolean isStillHidden = last.getValue().isHidden() && endNs - last.getKey() < MAX_HIDDEN_TRAVEL_NS;
         return findConstantReport(point, startNs, isStillHidden ? last.getKey() : endNs)
                 .isEmpty();
+    }
+
+    /** Returns whether cached replies may contradict an event of {@code point} at {@code timeNs}, which makes it unknown. */
+    boolean mayBeContradicted(Grid.Point point, long timeNs) {
+        return cachingStations.contains(point.station()) && hasSentChange(point, timeNs - MAX_REPORT_DELAY_NS, timeNs);
     }
 
     /** Returns whether {@code device} reported INTERMEDIATE from {@code startNs} to {@code endNs}. */

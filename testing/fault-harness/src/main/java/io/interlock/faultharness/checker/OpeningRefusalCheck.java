@@ -1,7 +1,6 @@
 package io.interlock.faultharness.checker;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.grid.Value;
@@ -30,8 +29,7 @@ final class OpeningRefusalCheck {
             "PERMIT_PREEMPTED",
             "SECTION_CHANGED");
 
-    /** How long a reporting station can take to show a position: its cache, and the age of a reading. */
-    private static final long MAX_REPORT_DELAY_NS = SECONDS.toNanos(5) + FieldHistory.MAX_READING_AGE_NS;
+    private static final long RECOVERY_NS = (long) (AvailabilityCheck.MAX_RECOVERY_SECONDS * 1e9);
 
     private final RunHistory run;
     private final Report report;
@@ -87,7 +85,7 @@ final class OpeningRefusalCheck {
         Grid.Point refused = refusal.decision().device();
         // The service times a movement when it learns of it, which at a station that was not fresh can be any time
         // later.
-        long startNs = isFresh(dispatch) ? dispatch.earliestNs() - MAX_REPORT_DELAY_NS : run.startNs();
+        long startNs = isFresh(dispatch) ? dispatch.earliestNs() - FieldHistory.MAX_REPORT_DELAY_NS : run.startNs();
         long endNs = Math.min(
                 refusal.latestNs(), dispatch.latestNs() + (long) (openings.computeWindowSeconds(command) * 1e9));
         boolean hasWrongMovement = requireNonNull(switchesByStation.get(refused.station())).stream()
@@ -99,27 +97,26 @@ final class OpeningRefusalCheck {
                         && hasConstantReport(
                                 command.device(),
                                 command.isClose(),
-                                refusal.earliestNs() - MAX_REPORT_DELAY_NS,
+                                refusal.earliestNs() - FieldHistory.MAX_REPORT_DELAY_NS,
                                 refusal));
     }
 
     /** After a fault has moved a station to another connection, its SCADA can still use the previous one. */
     private boolean mayComeFromReplacedGateway(TimedDecision refusal) {
-        long recoveryNs = (long) (AvailabilityCheck.MAX_RECOVERY_SECONDS * 1e9);
         return refusal.decision().requestKey().startsWith(ScadaCommand.USER + "/")
-                && run.service().listFaults(refusal.earliestNs() - recoveryNs, refusal.latestNs()).stream()
+                && run.service().listFaults(refusal.earliestNs() - RECOVERY_NS, refusal.latestNs()).stream()
                         .anyMatch(fault -> run.field()
                                 .hasNewConnection(
                                         refusal.decision().device().station(), fault.startNs(), refusal.latestNs()));
     }
 
-    /** The delivery window of a SCADA's command starts at the proxy, so a fault can delay the command beyond it. */
+    /** The delivery window of a SCADA's command starts at the proxy, so a fault or its recovery can outlast it. */
     private boolean mayHaveMissedDeadline(TimedDecision refusal) {
         return run.clients()
                 .findScadaCommand(refusal.decision())
                 .filter(command -> refusal.latestNs() - command.sendNs() > ExecutionCheck.PROXY_DELIVERY_NS
                         && !run.service()
-                                .listFaults(command.sendNs(), refusal.latestNs())
+                                .listFaults(command.sendNs() - RECOVERY_NS, refusal.latestNs())
                                 .isEmpty())
                 .isPresent();
     }

@@ -46,7 +46,7 @@ final class PermitCheck {
                     () -> "%s used a permit that was %.3f s old".formatted(decision, ageNs / 1e9));
         }
         Set<Integer> nodes = run.grid().findTerminalSectionNodes(decision.device());
-        findChangedPoint(decision, nodes, issuedNs, timed.earliestNs() - FieldHistory.MAX_READING_AGE_NS)
+        findChangedPoint(decision, nodes, issuedNs, timed.earliestNs())
                 .ifPresent(point -> report.addCase(
                         Promise.SECTION_CHANGE,
                         !decision.isAccepted(),
@@ -65,16 +65,19 @@ final class PermitCheck {
 
     /**
      * A station that was unknown throughout hides its changes. Only the device's own station was certainly known when
-     * the permit was issued, and not even that one for the opening of a load-breaking device.
+     * the permit was issued, and not even that one for the opening of a load-breaking device. There, a point hides its
+     * changes only if the station's cache kept it unknown from the issue to the dispatch.
      */
     private Optional<Grid.Point> findChangedPoint(
-            RecordedDecision decision, Set<Integer> nodes, long startNs, long endNs) {
+            RecordedDecision decision, Set<Integer> nodes, long issuedNs, long dispatchNs) {
         if (decision.isLoadBreakingOpening()) {
             return Optional.empty();
         }
         return run.grid().findAttachedPoints(nodes).stream()
                 .filter(point -> point.station().equals(decision.device().station())
-                        && run.field().hasSentChange(point, startNs, endNs))
+                        && run.field().hasSentChange(point, issuedNs, dispatchNs - FieldHistory.MAX_READING_AGE_NS)
+                        && !(run.field().mayBeContradicted(point, issuedNs)
+                                && run.field().mayBeContradicted(point, dispatchNs)))
                 .findFirst();
     }
 }

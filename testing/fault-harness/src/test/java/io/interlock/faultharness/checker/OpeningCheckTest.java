@@ -59,11 +59,18 @@ class OpeningCheckTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"A, 5, 8,", "B, 5, 8, OPENING_EXCEPTION", "A, 3, 8, OPENING_EXCEPTION", "B, 5, 5.9,"})
+    @CsvSource({
+        "A, 5, 6, 8,",
+        "B, 5, 6, 8, OPENING_EXCEPTION",
+        "A, 3, 6, 8, OPENING_EXCEPTION",
+        "B, 5, 6, 5.9,",
+        "B, 5, 5.5, 5.9,"
+    })
     void acceptsUndeliverableScadaOpeningOnlyAfterATakeoverOrDelay(
-            String station, double takeoverTime, double sendTime, Promise expected) throws IOException {
+            String station, double takeoverTime, double healedTime, double sendTime, Promise expected)
+            throws IOException {
         run.addObservation(new RecordedObservation.HealedFault(
-                "a fault", ScriptedRecord.toNanos(4), ScriptedRecord.toNanos(6), true));
+                "a fault", ScriptedRecord.toNanos(4), ScriptedRecord.toNanos(healedTime), true));
         run.answerFirstPoll(takeoverTime, station);
         run.decideClose(7.9, "PERMITTED", "B.Q0", "p1");
         run.reportHealthy(7);

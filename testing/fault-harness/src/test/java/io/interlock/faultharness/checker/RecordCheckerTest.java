@@ -212,6 +212,26 @@ class RecordCheckerTest {
         assertViolation(expected);
     }
 
+    /** A.Q9 reports travel before the permit of second 10, and again in second 11. */
+    @ParameterizedTest
+    @CsvSource({
+        "STATION_WIDE_CACHE, 8.5, 14,",
+        "STATION_WIDE_CACHE, 2.5, 14, SECTION_CHANGE",
+        "STATION_WIDE_CACHE, 8.5, 19, SECTION_CHANGE",
+        "CACHED_REPLIES, 8.5, 14, SECTION_CHANGE"
+    })
+    void ignoresChangeOnlyWhileACacheKeepsThePointUnknown(
+            String behavior, double firstTime, double dispatchTime, Promise expected) throws IOException {
+        run.setBehavior("A", behavior);
+        for (double time : new double[] {firstTime, 11}) {
+            run.reportPosition(time, "A.Q9", "INTERMEDIATE");
+            run.reportPosition(time + 0.02, "A.Q9", "OPEN");
+        }
+        run.decideClose(10, "PERMITTED", "A.Q0", "p1");
+        run.decideClose(dispatchTime, "DISPATCHED", "A.Q0", "p1");
+        assertViolation(expected);
+    }
+
     @ParameterizedTest
     @CsvSource({"b1,", "a1, MODEL_CHANGE"})
     void findsDispatchAfterModelChange(String node, Promise expected) throws IOException {
