@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
 import io.interlock.core.api.Alarm;
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Movement;
@@ -354,7 +355,7 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                 joinSentences(
                         alarm.code() + " (" + alarm.code().getPriority() + ").",
                         alarm.message(),
-                        alarm.listSubjects().isEmpty() ? "" : "Concerns " + joinIds(alarm.listSubjects()) + ".",
+                        alarm.listSubjects().isEmpty() ? "" : "Concerns " + joinIds(nameSubjects(alarm)) + ".",
                         event.equals("PARTLY_RETURNED") && !alarm.returnedIds().isEmpty()
                                 ? "Returned: " + joinIds(alarm.returnedIds().reversed()) + "."
                                 : "",
@@ -424,6 +425,16 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                         .distinct()
                         .mapToObj(model.getStations()::getId)
                         .toList();
+    }
+
+    private List<String> nameSubjects(Alarm alarm) {
+        if (model == null || alarm.code() != AlarmCode.LOADS_LOST) {
+            return alarm.listSubjects();
+        }
+        IdIndex loads = model.getLoads();
+        return alarm.listSubjects().stream()
+                .map(id -> loads.findIndex(id) == IdIndex.ABSENT ? id : loads.getName(loads.findIndex(id)))
+                .toList();
     }
 
     private int findPoint(String id) {

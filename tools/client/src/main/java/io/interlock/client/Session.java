@@ -28,6 +28,7 @@ import io.interlock.core.api.schedule.SupplyPlan;
 import io.interlock.core.api.schedule.SupplyRequest;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
+import io.interlock.protocol.http.ElementIds;
 import io.interlock.protocol.http.GridOverview;
 import io.interlock.protocol.http.SearchHit;
 import io.interlock.protocol.http.StationColoring;
@@ -78,6 +79,12 @@ public final class Session {
     /** Requests a permit, without override or synchronization, under a new {@code requestId}. */
     public CompletableFuture<Decision> requestPermit(String device, Action action) {
         return submitCommand(new Request.Command(createRequestId(), device, action, false, null, false));
+    }
+
+    /** Omits the ids that the model lacks. */
+    public CompletableFuture<List<SearchHit>> nameElements(ElementIds selection) {
+        return caller.postJson("/v1/element-names", selection, SearchHit[].class)
+                .thenApply(List::of);
     }
 
     public CompletableFuture<WhatIfResult> previewCommand(WhatIfRequest request) {

@@ -145,4 +145,10 @@ class OverlayTest extends ImportTestBase {
                 .extracting(Question::setting)
                 .containsAll(questions.stream().map(Question::setting).toList());
     }
+
+    @Test
+    void rejectsAClassRowWithAnInvalidTerminal() {
+        assertThatThrownBy(() -> importWithOverlay(xml, "add_sensor,,line,yes,#N/A"))
+                .hasMessageContaining("terminal is '#N/A'");
+    }
 }

@@ -59,7 +59,8 @@ final class LinkScanner {
                             link.station(),
                             List.of(),
                             List.of(gateway),
-                            "Gateway " + gateway + " no longer reaches the station, which now depends on one link."));
+                            "Gateway " + gateway + " no longer reaches " + getStationName(link)
+                                    + ", which now depends on one link."));
                 } else {
                     current.add(gateway);
                 }
@@ -96,8 +97,8 @@ final class LinkScanner {
                     && stationDelay.reportCondition(link.station(), state.getLogTimeMs())
                     && !isRaised) {
                 String cause = link.gateways().isEmpty()
-                        ? "No gateway reaches the station"
-                        : "The station's reports are late or missing";
+                        ? "No gateway reaches " + getStationName(link)
+                        : "The reports of " + getStationName(link) + " are late or missing";
                 alarms.add(AlarmChange.createRaise(
                         AlarmCode.LINK_LOST,
                         link.station(),
@@ -105,6 +106,10 @@ final class LinkScanner {
                         List.of(),
                         cause + ", so all its readings are unknown."));
             }
+        }
+
+        private String getStationName(StationLink link) {
+            return state.getModel().getStations().getName(state.requireStation(link.station()));
         }
 
         private void withdrawGateways(AlarmCode code, String station, Predicate<String> hasReturned) {

@@ -2,9 +2,12 @@ package io.interlock.cli.client;
 
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
+import io.interlock.client.Session;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
+import io.interlock.protocol.http.ElementIds;
+import io.interlock.protocol.http.SearchHit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,7 +29,9 @@ public final class CheckCommand extends ClientCommand {
         return runWithSession(session -> {
             WhatIfResult result = session.previewCommand(createRequest(command)).join();
             int exitCode = printResult(
-                    result, value -> formatResult("Would be", command, value), result.outcome() != Outcome.REFUSED);
+                    result,
+                    value -> formatResult(session, "Would be", command, value),
+                    result.outcome() != Outcome.REFUSED);
             if (result.outcome() == Outcome.REFUSED) {
                 printHint(PlanTexts.formatRemedyHint(command.action, command.device));
             }
@@ -38,7 +43,7 @@ public final class CheckCommand extends ClientCommand {
         return new WhatIfRequest(command.device, command.action, command.synchronize, command.overrideId, false);
     }
 
-    static Stream<String> formatResult(String prefix, DeviceAction command, WhatIfResult result) {
+    static Stream<String> formatResult(Session session, String prefix, DeviceAction command, WhatIfResult result) {
         String headline = "%s %s: %s %s (version %d)"
                 .formatted(prefix, result.outcome(), command.action, command.device, result.networkVersion());
         return formatPreview(headline, result);
@@ -57,8 +62,16 @@ public final class CheckCommand extends ClientCommand {
             effects.add("  and %d more sections".formatted(result.colorChanges().size() - MAX_PRINTED_CHANGES));
         }
         if (!result.loadsLost().isEmpty()) {
-            effects.add("  Loads lost: " + String.join(", ", result.loadsLost()));
+            effects.add("  Loads lost: " + String.join(", ", nameLoads(session, result.loadsLost())));
         }
         return Stream.concat(TextFormats.formatVerdict(headline, result.reasons(), result.notes()), effects.stream());
+    }
+
+    /** Returns {@code ids} if a name is unavailable, as from a replica of 2.0.0 or for an earlier model. */
+    private static List<String> nameLoads(Session session, List<String> ids) {
+        List<SearchHit> loads = session.nameElements(new ElementIds(SearchHit.Kind.LOAD, ids))
+                .exceptionally(error -> List.of())
+                .join();
+        return loads.size() == ids.size() ? loads.stream().map(SearchHit::name).toList() : ids;
     }
 }

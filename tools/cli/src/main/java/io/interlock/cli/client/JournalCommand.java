@@ -30,6 +30,11 @@ public final class JournalCommand extends ClientCommand {
             .addColumn("KIND", JournalRecord::kind)
             .addColumn("EVENT", JournalRecord::event)
             .addColumn("USER", JournalRecord::user)
+            .addColumn(
+                    "STATION",
+                    record -> record.stations().size() > 1
+                            ? record.stations().size() + " stations"
+                            : String.join("", record.stations()))
             .addColumn("TEXT", JournalRecord::text);
 
     @Option(

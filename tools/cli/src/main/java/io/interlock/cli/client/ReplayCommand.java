@@ -57,7 +57,7 @@ public final class ReplayCommand extends ClientCommand {
                     .join();
             return printResult(
                     result,
-                    value -> CheckCommand.formatResult("Would have been", command, value),
+                    value -> CheckCommand.formatResult(session, "Would have been", command, value),
                     result.outcome() != Outcome.REFUSED);
         });
     }

@@ -1,5 +1,6 @@
 package io.interlock.modelimport.assembly;
 
+import io.interlock.core.model.ModelDefinition.Station;
 import io.interlock.modelimport.overlay.OverlayRow;
 import io.interlock.modelimport.overlay.Setting;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 /** The assembly steps in which an overlay changes, adds or removes equipment. */
 final class OverlayApplier {
     private final SourceNetwork network;
+    private final Set<OverlayRow> checkedRows = new HashSet<>();
 
     OverlayApplier(SourceNetwork network) {
         this.network = network;
@@ -114,6 +116,13 @@ final class OverlayApplier {
             network.addError(
                     row.getLabel(),
                     "new_id needs one terminal of one element; those of '" + item.id() + "' are at " + stations);
+        } else if (indexes.length == 0
+                && checkedRows.add(row)
+                && !row.terminal().matches("[1-9](\\.0)?")
+                && network.getStations().stream().map(Station::id).noneMatch(row.terminal()::equals)) {
+            network.addError(
+                    row.getLabel(),
+                    "terminal is '" + row.terminal() + "', expected a number from 1 to 9 or a station id");
         }
         return indexes;
     }
