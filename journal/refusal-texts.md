@@ -2,7 +2,7 @@
 
 Storm refusals were unusable at night. The corpus is every reason of five recorded traces (all but `tenfold`): 6,703 refusals.
 
-| | Before | One named cause |
+| | Before | One named cause (first version) |
 | --- | --- | --- |
 | Reasons | 9,078 | 8,411 |
 | First sentences over 40 words | 3,865 (longest 67) | 0 |
