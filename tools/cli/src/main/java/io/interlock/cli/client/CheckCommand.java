@@ -25,7 +25,6 @@ public final class CheckCommand extends ClientCommand {
 
     @Override
     public Integer call() {
-
         return runWithSession(session -> {
             WhatIfResult result = session.previewCommand(createRequest(command)).join();
             int exitCode = printResult(
@@ -46,10 +45,10 @@ public final class CheckCommand extends ClientCommand {
     static Stream<String> formatResult(Session session, String prefix, DeviceAction command, WhatIfResult result) {
         String headline = "%s %s: %s %s (version %d)"
                 .formatted(prefix, result.outcome(), command.action, command.device, result.networkVersion());
-        return formatPreview(headline, result);
+        return formatPreview(session, headline, result);
     }
 
-    static Stream<String> formatPreview(String headline, WhatIfResult result) {
+    static Stream<String> formatPreview(Session session, String headline, WhatIfResult result) {
         List<String> effects = new ArrayList<>();
         result.colorChanges().stream()
                 .limit(MAX_PRINTED_CHANGES)

@@ -3,6 +3,7 @@ package io.interlock.cli.client;
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.client.Session;
+import io.interlock.client.Session;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.RuleOverride;
@@ -49,14 +50,14 @@ public final class OverrideCommand extends ClientCommand {
             WhatIfResult preview = session.previewCommand(new WhatIfRequest(
                             override.device(), override.action(), override.synchronize(), null, false))
                     .join();
-            return printResult(new Review(override, preview), OverrideCommand::formatReview, true);
+            return printResult(new Review(override, preview), review -> formatReview(session, review), true);
         });
     }
 
-    private static Stream<String> formatReview(Review review) {
+    private static Stream<String> formatReview(Session session, Review review) {
         return Stream.concat(
                 OVERRIDES.formatRows(List.of(review.override())),
-                CheckCommand.formatPreview(
+                CheckCommand.formatPreview(session,
                         "Without it, the command would now be "
                                 + review.preview().outcome(),
                         review.preview()));
