@@ -83,7 +83,8 @@ class ClientCommandsTest {
     @Test
     void switchesWithAnOverride() {
         assertThat(runCommand(1, "check open S1.33.F1.Q0"))
-                .contains("LOAD_INTERRUPTION", "ENERGIZED -> DEAD").containsPattern("Loads lost: \\w+ feeder");
+                .contains("LOAD_INTERRUPTION", "ENERGIZED -> DEAD")
+                .containsPattern("Loads lost: \\w+ feeder");
         assertThat(runCommand(2, "submit shut S1.33.F1.Q0"))
                 .contains("shut", "interlock submit --help")
                 .hasLineCount(2);

@@ -3,7 +3,6 @@ package io.interlock.cli.client;
 import com.google.auto.service.AutoService;
 import io.interlock.cli.Subcommand;
 import io.interlock.client.Session;
-import io.interlock.client.Session;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.RuleOverride;
@@ -57,7 +56,8 @@ public final class OverrideCommand extends ClientCommand {
     private static Stream<String> formatReview(Session session, Review review) {
         return Stream.concat(
                 OVERRIDES.formatRows(List.of(review.override())),
-                CheckCommand.formatPreview(session,
+                CheckCommand.formatPreview(
+                        session,
                         "Without it, the command would now be "
                                 + review.preview().outcome(),
                         review.preview()));
