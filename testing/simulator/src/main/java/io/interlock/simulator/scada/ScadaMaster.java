@@ -58,7 +58,7 @@ public final class ScadaMaster implements AutoCloseable {
     private volatile boolean isClosed;
     private final AtomicLong lastTimeTagMs = new AtomicLong();
     private int attemptCount;
-    private long lastAsduNs;
+    private long lastStationDataNs;
     private volatile boolean isInOutage;
     private volatile @Nullable Long outageEndNs;
 
@@ -202,7 +202,7 @@ public final class ScadaMaster implements AutoCloseable {
             session = null;
             if (ended != null) {
                 ended.timer.cancel();
-                if (ended.isInterrogated && loop.getMonotonicTimeNs() - lastAsduNs > SILENCE_TIMEOUT_NS) {
+                if (ended.isInterrogated && loop.getMonotonicTimeNs() - lastStationDataNs > SILENCE_TIMEOUT_NS) {
                     isInOutage = true;
                 }
                 ended.pending.forEach(request -> request.responses().completeBoth(Response.DISCONNECTED));
@@ -235,9 +235,12 @@ public final class ScadaMaster implements AutoCloseable {
             boolean wasStarted = link.isStarted();
             byte[] asdu = link.receiveFrame(frame, loop.getMonotonicTimeNs());
             if (asdu != null) {
-                lastAsduNs = loop.getMonotonicTimeNs();
                 asduListener.accept(asdu);
                 Asdu response = AsduCodec.readCause(asdu) == Cause.SPONTANEOUS ? null : AsduCodec.decodeAsdu(asdu);
+                // A proxy answers switch commands while the station is silent.
+                if (response == null || !response.type().isSwitchCommand()) {
+                    lastStationDataNs = loop.getMonotonicTimeNs();
+                }
                 if (response != null) {
                     acceptResponse(response);
                 }
@@ -254,7 +257,7 @@ public final class ScadaMaster implements AutoCloseable {
             if (response.type() == AsduType.C_IC_NA_1) {
                 isInterrogated = true;
                 if (isInOutage) {
-                    outageEndNs = lastAsduNs;
+                    outageEndNs = lastStationDataNs;
                     isInOutage = false;
                 }
             }
