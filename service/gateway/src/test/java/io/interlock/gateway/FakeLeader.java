@@ -9,6 +9,7 @@ import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.format.FormatLevel;
+import io.interlock.core.model.Position;
 import io.interlock.protocol.codec.BinaryCodec;
 import io.interlock.protocol.codec.MessageCodec;
 import io.interlock.protocol.gateway.GatewayToReplica;
@@ -101,6 +102,14 @@ final class FakeLeader implements ConnectionHandler {
                     .forEach(change -> values.add(change.value()));
         });
         return values;
+    }
+
+    List<Position> getPassedPositions(String station) {
+        return getReports(station).stream()
+                .flatMap(report -> report.changes().stream())
+                .map(StationReport.PointChange::passedPosition)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     List<CommandStatus> getCommandStatuses(String station) {

@@ -12,6 +12,7 @@ import static io.interlock.iec104.asdu.AsduType.M_DP_TB_1;
 import static io.interlock.iec104.asdu.AsduType.M_ME_NC_1;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_OFF;
 import static io.interlock.iec104.asdu.InformationObject.DOUBLE_ON;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.InvalidInputException;
@@ -112,7 +113,36 @@ class Iec104DriverTest extends AbstractIec104Test {
             station.sendEvent(M_DP_TB_1, 1, DOUBLE_OFF);
             runForMs(650);
 
-            assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, UNCONFIRMED, UNCONFIRMED, OPEN);
+            assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, UNCONFIRMED, OPEN);
+        }
+
+        /** The switch starts open. A step is a reply (R) or an event (E) with the state 0, 1 (open) or 2, or a 16 s wait. */
+        @ParameterizedTest
+        @CsvSource({
+            "R1 E2 E1, CLOSED",
+            "R1 R2 E1 E0 E2, ''",
+            "R1 R2 R1 E0 E2 E0 E1, ''",
+            "R1 R2 R1 R2 E2 E1 E1 E2, ''",
+            "R1 R2 E1 E2 E1 E2, OPEN",
+            "R1 R2 R1 E2 E1 E2 E1, CLOSED",
+            "R1 R2 W E1 E2, OPEN",
+            "E2 E1, ''"
+        })
+        void reportsOnlyTheMovementsBetweenPollsThatNoReplyHasShown(String steps, String expectedPositions) {
+            for (String step : steps.split(" ", -1)) {
+                switch (step.charAt(0)) {
+                    case 'E' -> station.sendEvent(M_DP_TB_1, 1, step.charAt(1) - '0');
+                    case 'R' -> {
+                        station.setReply(M_DP_NA_1, 1, step.charAt(1) - '0', 0);
+                        runForMs(650);
+                    }
+                    default -> runForMs(16_000);
+                }
+            }
+            runForMs(650);
+
+            assertThat(leader.getPassedPositions("A").stream().map(Enum::name).collect(joining(" ")))
+                    .isEqualTo(expectedPositions);
         }
 
         @Test

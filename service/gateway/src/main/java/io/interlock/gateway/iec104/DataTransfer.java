@@ -12,6 +12,7 @@ import io.interlock.iec104.pointlist.PointList.PointAddress;
 import io.interlock.iec104.pointlist.PointType;
 import io.interlock.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -38,6 +39,9 @@ final class DataTransfer {
 
     /** The unterminated interrogation of another master that replaced no poll. */
     private @Nullable Asdu relayedInterrogation;
+
+    /** The common addresses without a poll that have confirmed an interrogation, and not terminated it. */
+    private final BitSet replyingCommonAddresses = new BitSet();
 
     private @Nullable Asdu waitingInterrogation;
     private long lastReplyActivityNs;
@@ -101,6 +105,10 @@ final class DataTransfer {
                 || pollersByCommonAddress.values().stream().anyMatch(Poller::hasWaitingRelayedRequest);
     }
 
+    boolean isAwaitingBroadcastReply() {
+        return pollersByCommonAddress.values().stream().anyMatch(Poller::isAwaitingBroadcastReply);
+    }
+
     /** Returns true if data of an interrogation that replaced no poll may still arrive. */
     boolean isRelayingInterrogation(long nowNs) {
         return relayedInterrogation != null && nowNs - lastReplyActivityNs < RELAYED_REPLY_TIMEOUT_NS;
@@ -121,28 +129,71 @@ final class DataTransfer {
         if (!isSelectOutstanding) {
             clockSetters.forEach(setter -> setter.sendIfDue(nowNs));
         }
+        for (Poller poller : pollersByCommonAddress.values()) {
+            poller.advancePoll(nowNs);
+        }
         sendWaitingInterrogation(nowNs);
+        if (waitingInterrogation != null && waitingInterrogation.isBroadcast()) {
+            // Overlapping polls of several common addresses could delay it forever.
+            return;
+        }
         boolean isStationBusy = isSelectOutstanding
                 || waitingInterrogation != null
                 || (relayedInterrogation != null && nowNs - relayedSendTimeNs < RELAYED_REPLY_TIMEOUT_NS);
         for (Poller poller : pollersByCommonAddress.values()) {
-            poller.advancePoll(isStationBusy, nowNs);
+            poller.startPollIfDue(isStationBusy, nowNs);
         }
     }
 
     /** A station that serves one interrogation at a time would reject it because of a poll. */
     private void sendWaitingInterrogation(long nowNs) {
-        if (waitingInterrogation == null) {
+        Asdu request = waitingInterrogation;
+        if (request == null) {
             return;
         }
-        Poller poller = pollersByCommonAddress.get(waitingInterrogation.commonAddress());
-        if (poller == null || !poller.isOutstanding()) {
-            relayedInterrogation = waitingInterrogation;
-            waitingInterrogation = null;
-            relayedSendTimeNs = nowNs;
-            lastReplyActivityNs = nowNs;
-            sender.sendAsdu(relayedInterrogation);
+        Poller poller = pollersByCommonAddress.get(request.commonAddress());
+        Collection<Poller> pollers = pollersByCommonAddress.values();
+        if (request.isBroadcast()
+                ? pollers.stream().anyMatch(Poller::isPolling)
+                : poller != null && poller.isOutstanding()) {
+            return;
         }
+        if (request.isBroadcast()) {
+            pollers.forEach(addressed -> addressed.joinBroadcast(request, nowNs));
+        }
+        relayedInterrogation = request;
+        waitingInterrogation = null;
+        replyingCommonAddresses.clear();
+        relayedSendTimeNs = nowNs;
+        lastReplyActivityNs = nowNs;
+        sender.sendAsdu(request);
+    }
+
+    /** Processes a mirrored interrogation, and returns true if the gateway originated it. */
+    private boolean acceptInterrogationResponse(Asdu response, long nowNs) {
+        boolean isLast = response.isRejection() || response.cause() == Cause.ACTIVATION_TERMINATION;
+        // Nothing marks the last common address that answers a broadcast. A first poll must wait for all of them.
+        boolean endsBroadcast =
+                relayedInterrogation != null && relayedInterrogation.isBroadcast() && !pollersByCommonAddress.isEmpty();
+        if (isLast
+                && (endsBroadcast
+                        || isRelayedReply(
+                                response.commonAddress(),
+                                response.objects().getFirst().value()))) {
+            relayedInterrogation = null;
+        }
+        Poller poller = pollersByCommonAddress.get(response.commonAddress());
+        if (poller != null) {
+            return poller.acceptInterrogationResponse(response, nowNs);
+        }
+        replyingCommonAddresses.set(response.commonAddress(), !isLast);
+        // Some stations mirror the broadcast address once, instead of responding with each of their own.
+        for (Poller addressed : pollersByCommonAddress.values()) {
+            if (response.isBroadcast() && addressed.isAwaitingBroadcastReply()) {
+                addressed.acceptInterrogationResponse(response, nowNs);
+            }
+        }
+        return false;
     }
 
     /** Call it while the station cannot answer through no fault of its own. */
@@ -183,14 +234,7 @@ final class DataTransfer {
                             station -> isCommandedByGateway(station.getMonitor().getStation(), asdu));
         }
         return switch (asdu.type()) {
-            case C_IC_NA_1 -> {
-                if ((asdu.isRejection() || asdu.cause() == Cause.ACTIVATION_TERMINATION)
-                        && isRelayedReply(
-                                asdu.commonAddress(), asdu.objects().getFirst().value())) {
-                    relayedInterrogation = null;
-                }
-                yield poller != null && poller.acceptInterrogationResponse(asdu, nowNs);
-            }
+            case C_IC_NA_1 -> acceptInterrogationResponse(asdu, nowNs);
             case C_RD_NA_1 -> poller != null && poller.acceptReadResponse(asdu, nowNs);
             case C_CS_NA_1 -> clockSetters.stream().anyMatch(setter -> setter.acceptResponse(asdu));
             case M_EI_NA_1 -> {
@@ -223,6 +267,7 @@ final class DataTransfer {
         }
         // Some stations include data of other common addresses in a reply.
         return !isRelayedReply(commonAddress, cause)
+                && !replyingCommonAddresses.get(commonAddress)
                 && pollers.stream().noneMatch(Poller::isRelaying)
                 && (addressed == null ? pollers : List.of(addressed))
                         .stream().anyMatch(poller -> poller.isOwnReplyCause(cause));

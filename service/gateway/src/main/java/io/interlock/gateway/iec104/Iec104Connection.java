@@ -181,6 +181,11 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     }
 
     @Override
+    public boolean isAwaitingBroadcastReply() {
+        return transfer.isAwaitingBroadcastReply();
+    }
+
+    @Override
     public boolean isBlockingStation() {
         return acknowledger.isBlockingStation();
     }

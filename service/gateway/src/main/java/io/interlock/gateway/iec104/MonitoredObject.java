@@ -25,6 +25,10 @@ final class MonitoredObject {
     private final UnconfirmedEvent latestEvent;
     private final int badQuality;
     private int rawValue;
+    private MovementFilter movements = new MovementFilter();
+
+    /** True if {@link #latestEvent} arrived on this connection, and shows no new movement. */
+    private boolean isEventOutdated;
 
     /** The merged data of unknown age that arrived since the last poll was sent, if {@link #hasDataSincePoll}. */
     private int dataSincePoll;
@@ -100,19 +104,24 @@ final class MonitoredObject {
             latestEvent.recordContradiction(nowNs);
             merged = mergeValues(latestEvent.getRawValue(), merged);
         }
+        movements.recordReply(merged, nowNs);
         setValue(merged);
         return needsPoll;
     }
 
     /** Applies a spontaneous or cyclic value, and returns true if a poll should follow at once. */
-    boolean applyEvent(int eventValue) {
+    boolean applyEvent(int eventValue, long nowNs) {
         boolean wasChange = latestEvent.isChange();
         if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
-            if (latestEvent.isPresent() && address == point.address()) {
+            if (latestEvent.isPresent()
+                    && address == point.address()
+                    && (latestEvent.isAdopted() || !isEventOutdated)) {
                 station.getStream().appendPassedValue(pointIndex, latestEvent.getRawValue());
             }
             latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue));
+            isEventOutdated = true;
         }
+        isEventOutdated &= !movements.recordEvent(eventValue, nowNs);
         if (wasChange || latestEvent.isChange()) {
             station.getMonitor().recordChange(latestEvent);
         }
@@ -143,6 +152,7 @@ final class MonitoredObject {
 
     /** Resets the value without a report, for a new stream. */
     void resetValue() {
+        movements = new MovementFilter();
         rawValue = badQuality;
     }
 

@@ -44,6 +44,7 @@ final class Poller {
     private int qualifier;
     private @Nullable Asdu waitingRelayedRequest;
     private boolean isRelayed;
+    private boolean isBroadcast;
     private int previousQualifier;
     private boolean isPreviousRelayed;
     private boolean isDiscarded;
@@ -82,8 +83,8 @@ final class Poller {
         objectsByAddress.put(object.getAddress(), object);
     }
 
-    /** Ends a poll that waits for nothing more, and starts one that is due. Call it after each frame and timer. */
-    void advancePoll(boolean isStationBusy, long nowNs) {
+    /** Ends a poll that waits for nothing more. Call it after each frame and timer. */
+    void advancePoll(long nowNs) {
         if (phase == Phase.CONFIRMED && !settings.expectsInterrogationTermination()) {
             if (unterminatedReply.isComplete(nowNs - lastResponseNs)) {
                 unterminatedReply.endReply();
@@ -96,10 +97,32 @@ final class Poller {
         if (phase == Phase.READING && reader.advanceReads(nowNs)) {
             completePoll(nowNs);
         }
+    }
+
+    void startPollIfDue(boolean isStationBusy, long nowNs) {
         if (phase == Phase.IDLE && sender.isWindowOpen() && schedule.isDue(isStationBusy, nowNs)) {
             phase = Phase.REQUESTED;
+            isBroadcast = false;
             sendRequest(nowNs);
         }
+    }
+
+    /** Takes the reply to {@code broadcast}, which the caller sends now, as a poll if it covers the polled points. */
+    void joinBroadcast(Asdu broadcast, long nowNs) {
+        if (phase == Phase.IDLE && tryReplaceNextPoll(broadcast)) {
+            phase = Phase.REQUESTED;
+            isBroadcast = true;
+            prepareRequest(nowNs);
+        }
+    }
+
+    boolean isAwaitingBroadcastReply() {
+        return isBroadcast && (isOutstanding() || phase == Phase.TIMED_OUT);
+    }
+
+    /** Returns true if a poll has started, and has neither completed nor timed out. */
+    boolean isPolling() {
+        return isOutstanding() || phase == Phase.READING;
     }
 
     boolean isOverdue(long nowNs) {
@@ -229,7 +252,7 @@ final class Poller {
             isOwnResponse |= isReadReply || (isOwnRead && reader.acceptOverdueResponse(received.address()));
             if (isReadReply || (cause == qualifier && phase == Phase.CONFIRMED)) {
                 applyReply(object, value, nowNs);
-            } else if (isEvent ? object.applyEvent(value) : object.applyUndatedValue(value)) {
+            } else if (isEvent ? object.applyEvent(value, nowNs) : object.applyUndatedValue(value)) {
                 schedule.requestEarlyPoll();
             }
             if (cause == qualifier && phase == Phase.REQUESTED) {
@@ -265,6 +288,10 @@ final class Poller {
     }
 
     private void sendRequest(long nowNs) {
+        sender.sendAsdu(prepareRequest(nowNs));
+    }
+
+    private Asdu prepareRequest(long nowNs) {
         previousQualifier = qualifier;
         isPreviousRelayed = isRelayed;
         isRelayed = waitingRelayedRequest != null;
@@ -282,7 +309,7 @@ final class Poller {
         }
         schedule.recordRequest(nowNs);
         restartTimeout(nowNs);
-        sender.sendAsdu(request);
+        return request;
     }
 
     private void acceptRejection(Asdu response, long nowNs) {

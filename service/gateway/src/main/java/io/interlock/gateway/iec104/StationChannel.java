@@ -17,12 +17,15 @@ public interface StationChannel {
 
     /**
      * Sends another master's interrogation command after the outstanding poll. One that covers the polled points
-     * replaces the next poll. At most one waits for each common address; a later one replaces it.
+     * replaces the next poll, a broadcast that of every common address. At most one waits for each common address; a later one replaces it.
      */
     void relayInterrogation(byte[] asdu);
 
     /** Returns true if an interrogation of another master still waits for a poll to end. */
     boolean hasWaitingInterrogation();
+
+    /** Returns true if a polled common address has not finished its reply to a relayed broadcast interrogation. */
+    boolean isAwaitingBroadcastReply();
 
     /** Returns true if the outstation may be unable to send, because the gateway withholds an acknowledgement. */
     boolean isBlockingStation();

@@ -10,8 +10,6 @@ import io.interlock.iec104.pointlist.CommandKind;
 
 /** The header and first object of an encoded ASDU of any type, which a relay must read without decoding the rest. */
 final class RawAsdu {
-    static final int BROADCAST_ADDRESS = 0xFFFF;
-
     static final int HEADER_BYTES = 6;
     private static final int ELEMENT_OFFSET = 9;
     private static final int CAUSE_OFFSET = 2;
@@ -38,7 +36,7 @@ final class RawAsdu {
     /** What a request has in common with the responses that mirror it. */
     record Key(int type, int commonAddress, int objectAddress) {
         Key toBroadcast() {
-            return new Key(type, BROADCAST_ADDRESS, objectAddress);
+            return new Key(type, Asdu.BROADCAST_ADDRESS, objectAddress);
         }
     }
 
@@ -117,6 +115,10 @@ final class RawAsdu {
 
     int getCommonAddress() {
         return readNumber(COMMON_ADDRESS_OFFSET, 2);
+    }
+
+    boolean isBroadcast() {
+        return getCommonAddress() == Asdu.BROADCAST_ADDRESS;
     }
 
     int getObjectAddress() {

@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class RequestRelay {
     private static final int MAX_WAITING_REQUESTS = 256;
     private static final int MAX_RESPONSE_ROUTES = 1_024;
-    private static final int MAX_COMMON_ADDRESSES = 64;
 
     private static final long MIN_INTERROGATION_PAUSE_MS = 100;
     private static final long MAX_INTERROGATION_PAUSE_MS = 10_000;
@@ -31,7 +29,7 @@ final class RequestRelay {
 
     private final StationChannel channel;
     private final int maxUnacknowledgedCount;
-    private final Set<Integer> commonAddresses;
+    private final Set<Integer> broadcastTargets;
     private final SequencedMap<ScadaLink, Deque<Waiting>> requestsByLink = new LinkedHashMap<>();
     private final SequencedMap<ScadaLink, Deque<Waiting>> interrogationsByLink = new LinkedHashMap<>();
     private final SequencedMap<RawAsdu.Key, ScadaLink> linksByRequest = new LinkedHashMap<>();
@@ -41,10 +39,11 @@ final class RequestRelay {
 
     private record Waiting(ScadaLink link, RawAsdu asdu, long deadlineMs, Runnable onSent) {}
 
-    RequestRelay(StationChannel channel, LinkParameters parameters, Set<Integer> listedCommonAddresses) {
+    /** A broadcast interrogation is sent to each common address of {@code broadcastTargets}. */
+    RequestRelay(StationChannel channel, LinkParameters parameters, Set<Integer> broadcastTargets) {
         this.channel = channel;
         maxUnacknowledgedCount = Math.max(1, parameters.k() - 3);
-        commonAddresses = new TreeSet<>(listedCommonAddresses);
+        this.broadcastTargets = broadcastTargets;
     }
 
     /** Queues {@code asdu} until {@code deadlineMs} on the station's clock, or returns false if the queue is full. */
@@ -52,11 +51,9 @@ final class RequestRelay {
         return enqueueRequest(requestsByLink, new Waiting(link, asdu, deadlineMs, onSent));
     }
 
-    /** Replies carry no request id, so a broadcast becomes one interrogation of each known common address. */
     boolean addInterrogation(ScadaLink link, RawAsdu asdu) {
         boolean isAccepted = asdu.getCause() == Cause.ACTIVATION && Cause.isInterrogated(asdu.getQualifier());
-        boolean isBroadcast = asdu.getCommonAddress() == RawAsdu.BROADCAST_ADDRESS;
-        for (int commonAddress : isBroadcast ? commonAddresses : Set.of(asdu.getCommonAddress())) {
+        for (int commonAddress : asdu.isBroadcast() ? broadcastTargets : Set.of(asdu.getCommonAddress())) {
             isAccepted = isAccepted
                     && enqueueRequest(
                             interrogationsByLink,
@@ -74,16 +71,13 @@ final class RequestRelay {
     /** Passes {@code asdu} to the link whose request it answers, and returns false if it answers none. */
     boolean routeResponse(RawAsdu asdu) {
         RawAsdu.Category category = asdu.getCategory();
-        if (category == RawAsdu.Category.MONITORING
-                && commonAddresses.size() < MAX_COMMON_ADDRESSES
-                && asdu.getCommonAddress() != RawAsdu.BROADCAST_ADDRESS) {
-            commonAddresses.add(asdu.getCommonAddress());
-        }
         ScadaLink link = null;
         if (category == RawAsdu.Category.INTERROGATION || Cause.isInterrogated(asdu.getCause())) {
             if (interrogation != null) {
                 link = interrogation.link();
+                // Each common address may terminate a broadcast separately, and their number is unknown.
                 boolean hasEnded = category == RawAsdu.Category.INTERROGATION
+                        && (asdu.isBroadcast() || !interrogation.asdu().isBroadcast())
                         && (asdu.isRejection() || asdu.getCause() == Cause.ACTIVATION_TERMINATION);
                 scheduleNextInterrogation(hasEnded);
                 interrogation = hasEnded ? null : interrogation;

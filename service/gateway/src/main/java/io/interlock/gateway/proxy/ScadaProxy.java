@@ -11,6 +11,7 @@ import io.interlock.gateway.iec104.Iec104Configuration;
 import io.interlock.gateway.iec104.Outstation;
 import io.interlock.gateway.iec104.StationChannel;
 import io.interlock.gateway.metrics.ProxyMetrics;
+import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.iec104.link.LinkParameters;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -49,6 +51,9 @@ public final class ScadaProxy implements ConnectionListener {
     private @Nullable RequestRelay relay;
     private ExecutedCommands executedCommands = new ExecutedCommands();
     private long eventCount;
+
+    /** An outstation that ignores a broadcast interrogation would otherwise lose every connection to the poll timeout. */
+    private boolean hasBroadcastFailed;
 
     /** What the sessions of one proxy share. */
     record Context(
@@ -95,7 +100,9 @@ public final class ScadaProxy implements ConnectionListener {
         channel = newChannel;
         executedCommands = new ExecutedCommands();
         relay = new RequestRelay(
-                newChannel, context.linkParameters(), context.addresses().getCommonAddresses());
+                newChannel,
+                context.linkParameters(),
+                hasBroadcastFailed ? context.addresses().getCommonAddresses() : Set.of(Asdu.BROADCAST_ADDRESS));
         context.activation().onConnect(newChannel);
     }
 
@@ -128,6 +135,7 @@ public final class ScadaProxy implements ConnectionListener {
 
     @Override
     public void onClose(boolean isClosedByStation) {
+        hasBroadcastFailed = channel != null && channel.isAwaitingBroadcastReply();
         channel = null;
         relay = null;
         context.activation().onClose(isClosedByStation);

@@ -125,10 +125,7 @@ final class ScadaSession {
                 return request.createReply(Cause.UNKNOWN_TYPE, true);
             }
             return rejectUnless(
-                    !request.isTest()
-                            && request.getCommonAddress() != RawAsdu.BROADCAST_ADDRESS
-                            && relayRequest(request, arrivalMs),
-                    request);
+                    !request.isTest() && !request.isBroadcast() && relayRequest(request, arrivalMs), request);
         }
         if (request.isTest() || !request.hasSingleObject()) {
             return request.createConfirmation(false);

@@ -15,6 +15,7 @@ public record Asdu(
     public static final int GENERAL_INTERROGATION = 20;
 
     public static final int MAX_INTERROGATION_GROUP = 16;
+    public static final int BROADCAST_ADDRESS = 0xFFFF;
 
     public static Asdu of(AsduType type, int cause, int commonAddress, List<InformationObject> objects) {
         return new Asdu(type, cause, false, false, 0, commonAddress, objects);
@@ -39,6 +40,10 @@ public record Asdu(
 
     public Asdu withObject(InformationObject object) {
         return new Asdu(type, cause, isNegative, isTest, originatorAddress, commonAddress, List.of(object));
+    }
+
+    public boolean isBroadcast() {
+        return commonAddress == BROADCAST_ADDRESS;
     }
 
     /** Some stations omit the negative bit when the cause itself is an error. */

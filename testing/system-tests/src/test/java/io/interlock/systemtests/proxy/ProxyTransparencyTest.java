@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Movement;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Apart from refusals, the SCADA and the outstation see what they would see without the proxy. */
 class ProxyTransparencyTest extends AbstractProxyTest {
+    private static final String BROADCAST_INTERROGATION = "6401 0600 ffff 000000 14";
     private static final String OPTIONS_HEADER =
             "station,point,type,common_address,address,command_address,command_type,direct_execute,command_qualifier\n";
 
@@ -290,6 +292,70 @@ class ProxyTransparencyTest extends AbstractProxyTest {
         runForMs(1_000);
 
         assertThat(getState().findAlarm(AlarmCode.WRONG_DEVICE_MOVED, "A")).isNull();
+    }
+
+    @Test
+    void eventsThatAReplyHasOvertakenRaiseNoTrip() throws IOException {
+        startProxy("");
+        runForMs(1_000);
+        outstation.queuesEvents = true;
+        closeBreaker();
+        sendRequest("2e01 0600 0500 110000 81");
+        sendRequest("2e01 0600 0500 110000 01");
+        outstation.queuedEvents.forEach(outstation.active::sendAsdu);
+        runForMs(1_000);
+
+        assertThat(log.listChanges(Movement.class))
+                .map(Movement::cause)
+                .containsExactly(Movement.Cause.PERMIT, Movement.Cause.PERMIT);
+        assertThat(getState().findAlarm(AlarmCode.TRIP, "A")).isNull();
+    }
+
+    /** Common address 9 has no row. The outstation answers for it after the gateway's next poll has started. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "6401 0700 0500 000000 14, 0383 1400 0500 010000 010201, 6401 0a00 0500 000000 14, 6401 0700 0900 000000 14;"
+                        + "0101 1400 0900 700000 01, 6401 0a00 0900 000000 14",
+                "6401 0700 ffff 000000 14, 0383 1400 0500 010000 010201; 0101 1400 0900 700000 01, 6401 0a00 ffff 000000 14",
+                "6401 6e00 ffff 000000 14;"
+            })
+    void broadcastInterrogationGetsTheOutstationsOwnReply(String reply) throws IOException {
+        List<List<String>> parts = Stream.of(removeSpaces(reply).split(";"))
+                .map(part -> List.of(part.split(",")))
+                .toList();
+        outstation.requestInterceptor = request -> {
+            boolean isBroadcast = request.equals(removeSpaces(BROADCAST_INTERROGATION));
+            for (int index = 0; isBroadcast && index < parts.size(); index++) {
+                List<String> part = parts.get(index);
+                rtuProcess.schedule(
+                        MILLISECONDS.toNanos(700L * index), () -> part.forEach(outstation.active::sendAsdu));
+            }
+            return isBroadcast;
+        };
+        startProxy("");
+
+        for (int index = 0; index < 3; index++) {
+            sendRequest(BROADCAST_INTERROGATION);
+            assertThat(scada.received)
+                    .isEqualTo(parts.stream().flatMap(List::stream).toList());
+            assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        }
+        assertThat(getState().getPointStatus("FEEDER").reading()).isEqualTo(Reading.CLOSED);
+        assertThat(outstation.starts).hasSize(1);
+    }
+
+    @Test
+    void outstationThatIgnoresABroadcastIsInterrogatedByCommonAddress() throws IOException {
+        outstation.requestInterceptor = request -> request.equals(removeSpaces(BROADCAST_INTERROGATION));
+        startProxy("");
+        for (int index = 0; index < gateways.size(); index++) {
+            scada.sendAsdu(BROADCAST_INTERROGATION);
+            runForMs(12_000);
+            scada = connectMaster(getLink().activeGateway());
+        }
+
+        assertThat(sendRequest(BROADCAST_INTERROGATION)).containsExactly(CONFIRMED, TERMINATED);
     }
 
     @Test

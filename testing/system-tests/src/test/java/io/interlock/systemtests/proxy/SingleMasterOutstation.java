@@ -34,6 +34,10 @@ final class SingleMasterOutstation {
     /** The ASDUs that end each interrogation reply. */
     List<String> furtherReplies = List.of();
 
+    /** The events that were not sent because of {@link #queuesEvents}. */
+    final List<String> queuedEvents = new ArrayList<>();
+
+    boolean queuesEvents;
     int executeCount;
     boolean rejectsCommands;
     /** Returns true if it has handled a request instead of this class. */
@@ -62,7 +66,12 @@ final class SingleMasterOutstation {
 
     void setPosition(int address, String state) {
         states[address - 1] = state;
-        active.sendAsdu("0301 0300 0500 0" + address + "0000" + state);
+        String event = "0301 0300 0500 0" + address + "0000" + state;
+        if (queuesEvents) {
+            queuedEvents.add(event);
+        } else {
+            active.sendAsdu(event);
+        }
     }
 
     final class Session extends LinkEnd {

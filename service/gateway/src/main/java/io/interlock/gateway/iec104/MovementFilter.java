@@ -1,0 +1,67 @@
+package io.interlock.gateway.iec104;
+
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_CLOSED_VALUE;
+import static io.interlock.protocol.station.SwitchState.SWITCH_STATE_OPEN_VALUE;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Tells the events of a new movement of one contact from the queued events of a movement that a reply has already shown.
+ * It affects only which movements are journaled, and never a reading. See journal/unconfirmed-events.md.
+ */
+final class MovementFilter {
+    /** Twice the time of a large general interrogation at 9.6 kbit/s. After it, an overtaken event counts as lost. */
+    private static final long MAX_EVENT_DELAY_NS = SECONDS.toNanos(15);
+
+    /** The first reply of a stream can have overtaken any number of events. */
+    private static final int INITIAL_REPLY_COUNT = 2;
+
+    private boolean isClosed;
+    private int remainingInitialReplyCount = INITIAL_REPLY_COUNT;
+
+    /** The movements that replies have shown and events have not. If it is odd, the events are at the other position. */
+    private int overtakenCount;
+
+    private long lastOvertakeNs;
+
+    /** Records a value that a reply has established. */
+    void recordReply(int rawValue, long nowNs) {
+        if (!isEndPosition(rawValue)) {
+            return;
+        }
+        if (updatePosition(rawValue) && remainingInitialReplyCount < INITIAL_REPLY_COUNT) {
+            overtakenCount = countOvertakenMovements(nowNs) + 1;
+            lastOvertakeNs = nowNs;
+        }
+        remainingInitialReplyCount = Math.max(0, remainingInitialReplyCount - 1);
+    }
+
+    /** Returns true if the event ends a movement that no reply or earlier event has shown. */
+    boolean recordEvent(int rawValue, long nowNs) {
+        if (!isEndPosition(rawValue)) {
+            return false;
+        }
+        overtakenCount = countOvertakenMovements(nowNs);
+        if (overtakenCount == 0) {
+            return updatePosition(rawValue) && remainingInitialReplyCount == 0;
+        }
+        boolean wasClosedInEvents = isClosed == (overtakenCount % 2 == 0);
+        if (wasClosedInEvents != (rawValue == SWITCH_STATE_CLOSED_VALUE)) {
+            overtakenCount--;
+        }
+        return false;
+    }
+
+    private int countOvertakenMovements(long nowNs) {
+        return nowNs - lastOvertakeNs < MAX_EVENT_DELAY_NS ? overtakenCount : 0;
+    }
+
+    private boolean updatePosition(int rawValue) {
+        boolean wasClosed = isClosed;
+        isClosed = rawValue == SWITCH_STATE_CLOSED_VALUE;
+        return isClosed != wasClosed;
+    }
+
+    private static boolean isEndPosition(int rawValue) {
+        return rawValue == SWITCH_STATE_OPEN_VALUE || rawValue == SWITCH_STATE_CLOSED_VALUE;
+    }
+}
