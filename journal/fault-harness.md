@@ -364,10 +364,11 @@ may have failed, and a retry is allowed.
 `SECTION_CHANGE` assumed that every point of the device's own station is known when a permit is issued. At a `STATION_WIDE_CACHE`
 station a breaker closed, a disconnector beside it got a permit 1.3 s later, the breaker's contact bounced, and the dispatch passed 3.5 s after
 the close. Cached replies keep such a point unknown for 5 s, and unknown to unknown is no change of version. The check now skips a point
-only if it changed within 7 s before both the issue and the dispatch, at such a station. The logged readings of that run were not kept,
-so the cause is inferred from the times and the station's behavior.
+only if it changed within 7 s before both the issue and the dispatch, at such a station. The logged readings of that run were not kept, but
+a second reader met the same case, and found the point unknown in the log from before the issue until after the dispatch. The check also skips
+a point that was known between two such contradictions, which the record cannot tell apart.
 
 `OPENING_EXCEPTION` accepts a SCADA opening that missed its 2 s delivery deadline during a fault, and now also during the 5 s of recovery
-after it, as `ANSWER_TIME` does. On an overloaded machine, a leader that had just restarted took that long, and its refusal said so.
+after it, as `ANSWER_TIME` does, but only if the reason names that deadline. On an overloaded machine, a leader that had just restarted took that long, and its refusal said so.
 
 `FaultRunTest` still has `--planned-outages`, and asserts neither time.

@@ -112,13 +112,14 @@ final class OpeningRefusalCheck {
 
     /** The delivery window of a SCADA's command starts at the proxy, so a fault or its recovery can outlast it. */
     private boolean mayHaveMissedDeadline(TimedDecision refusal) {
-        return run.clients()
-                .findScadaCommand(refusal.decision())
-                .filter(command -> refusal.latestNs() - command.sendNs() > ExecutionCheck.PROXY_DELIVERY_NS
-                        && !run.service()
-                                .listFaults(command.sendNs() - RECOVERY_NS, refusal.latestNs())
-                                .isEmpty())
-                .isPresent();
+        return refusal.decision().citesDeliveryDeadline()
+                && run.clients()
+                        .findScadaCommand(refusal.decision())
+                        .filter(command -> refusal.latestNs() - command.sendNs() > ExecutionCheck.PROXY_DELIVERY_NS
+                                && !run.service()
+                                        .listFaults(command.sendNs() - RECOVERY_NS, refusal.latestNs())
+                                        .isEmpty())
+                        .isPresent();
     }
 
     private boolean isFresh(TimedDecision timed) {

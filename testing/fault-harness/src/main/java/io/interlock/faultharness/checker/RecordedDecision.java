@@ -29,6 +29,7 @@ record RecordedDecision(
         List<String> reasonCodes,
         List<String> uncertainReasonCodes,
         List<String> blockingPermitIds,
+        boolean citesDeliveryDeadline,
         int contentHash) {
     private static final List<String> CONTENT_FIELDS = List.of("permit", "reasons", "notes", "wallTimeMs", "station");
     private static final Set<String> BLOCKING_CODES = Set.of("PERMIT_CONFLICT", "DEVICE_RESERVED");
@@ -53,6 +54,9 @@ record RecordedDecision(
                                 BLOCKING_CODES.contains(reason.path("code").asText()))
                         .map(reason -> reason.path("conflict").path("permitId").asText())
                         .toList(),
+                json.path("reasons")
+                        .valueStream()
+                        .anyMatch(reason -> reason.path("message").asText().contains("delivery deadline")),
                 CONTENT_FIELDS.stream().map(json::path).toList().hashCode());
     }
 

@@ -60,14 +60,15 @@ class OpeningCheckTest {
 
     @ParameterizedTest
     @CsvSource({
-        "A, 5, 6, 8,",
-        "B, 5, 6, 8, OPENING_EXCEPTION",
-        "A, 3, 6, 8, OPENING_EXCEPTION",
-        "B, 5, 6, 5.9,",
-        "B, 5, 5.5, 5.9,"
+        "A, 5, 6, 8, takeover,",
+        "B, 5, 6, 8, delivery deadline, OPENING_EXCEPTION",
+        "A, 3, 6, 8, takeover, OPENING_EXCEPTION",
+        "B, 5, 6, 5.9, delivery deadline,",
+        "B, 5, 5.5, 5.9, delivery deadline,",
+        "B, 5, 6, 5.9, takeover, OPENING_EXCEPTION"
     })
     void acceptsUndeliverableScadaOpeningOnlyAfterATakeoverOrDelay(
-            String station, double takeoverTime, double healedTime, double sendTime, Promise expected)
+            String station, double takeoverTime, double healedTime, double sendTime, String message, Promise expected)
             throws IOException {
         run.addObservation(new RecordedObservation.HealedFault(
                 "a fault", ScriptedRecord.toNanos(4), ScriptedRecord.toNanos(healedTime), true));
@@ -79,7 +80,7 @@ class OpeningCheckTest {
                 .put("action", "OPEN")
                 .put("user", ScadaCommand.USER)
                 .put("requestId", "00");
-        refusal.putArray("reasons").addObject().put("code", "UNDELIVERABLE");
+        refusal.putArray("reasons").addObject().put("code", "UNDELIVERABLE").put("message", message);
         run.logDecision(refusal);
         run.addObservation(new ScadaCommand(
                 "00", "SELECT", ScriptedRecord.toNanos(sendTime), ScriptedRecord.toNanos(8.01), "NEGATIVE"));
