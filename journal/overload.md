@@ -43,3 +43,6 @@ the delayed requests of all users, and nobody loses a turn (800b5fbd).
 At 8,000 commands/s on 420 stations, about twice the capacity, three runs with that change decided 3,118, 4,803 and 3,290 requests a
 second. Over 99.5% of the failures were 429, and no dispatch failed. Dispatches had a median of 22 to 32 ms, but **a p99 of 325 to 770 ms**,
 and once took 7.4 s. We did not isolate that tail. In the first run, the hypervisor took up to 27% of the load generator's CPU time.
+
+The tenfold restoration on c6d53cb6, with three replicas and other evaluator changes, had no 503, and none of its 11,847 dispatches and
+9,525 emergency requests failed. Their p99 was still 1.6 and 1.3 s. One probable cause: an urgent request passes only its own user's requests.

@@ -64,3 +64,14 @@ At tenfold restoration, followers reported five mismatches in 90 s. Each was a r
 further reason. We replayed six such decisions of a longer run, and each conflict was with an ISSUED permit. Such a permit blocks an opening only if a
 search with a work limit finds the conflict certain, and is otherwise preempted. `DecisionVerifier` now accepts either
 result for a refusal, but not for a dispatched permit.
+
+## An hour of tenfold restoration
+
+On b2f00cc3, with five replicas, a model activation and a leader kill, the leader was overloaded: 1,356,540 requests got 429 and
+10,915 got 503. The latency table was lost. There was no further election, and no accident but four that a trip or reclosure after the
+dispatch caused. Four replicas each reported 12 false mismatches. A replica used up to 3.7 GiB, and the longest collector pause was 285 ms, at the start.
+
+## After a model activation
+
+On c6d53cb6, single decisions within 2 s of an activation took 263, 342 and 567 ms. We suspect the rebuilding of the permit index, but
+did not profile it.
