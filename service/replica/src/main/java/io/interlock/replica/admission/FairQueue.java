@@ -10,23 +10,41 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bounded queue that serves users round-robin, and the urgent items of a user first. On overflow it evicts the newest
- * item of the user with the most items, an urgent one only if that user has no other.
+ * A bounded queue that serves users round-robin, and each user's items by priority. An urgent item may take one of its
+ * user's later turns, and so passes other users' items, but a flood of urgent items gets only its user's share. On
+ * overflow the queue evicts the newest item of the lowest priority from the user with the most items.
  */
 public final class FairQueue<T> {
+    /** The turns that a user may take in advance, for each level of priority. */
+    static final int ADVANCE_TURNS = 8;
+
+    private static final int PRIORITY_COUNT = RequestPriority.values().length;
+
     private final int capacity;
+
+    /** In the order of their last turn. It keeps a user without items until the others have had as many turns. */
     private final LinkedHashMap<String, UserQueue<T>> queueByUser = new LinkedHashMap<>();
+
+    private long round;
     private int size;
 
     private static final class UserQueue<T> {
-        final ArrayDeque<T> urgentItems = new ArrayDeque<>(1);
-        final ArrayDeque<T> normalItems = new ArrayDeque<>(1);
+        final List<ArrayDeque<T>> itemsByPriority = Stream.generate(() -> new ArrayDeque<T>(1))
+                .limit(PRIORITY_COUNT)
+                .toList();
+        long nextRound;
+        int size;
 
-        int getSize() {
-            return urgentItems.size() + normalItems.size();
+        int findHighestPriority() {
+            int priority = PRIORITY_COUNT - 1;
+            while (itemsByPriority.get(priority).isEmpty()) {
+                priority--;
+            }
+            return priority;
         }
     }
 
@@ -35,24 +53,55 @@ public final class FairQueue<T> {
     }
 
     /** Adds {@code item} and returns the evicted item, which may be {@code item} itself, or null. */
-    public @Nullable T add(String user, boolean isUrgent, T item) {
+    public @Nullable T add(String user, RequestPriority priority, T item) {
+        if (size == 0) {
+            queueByUser.clear();
+        }
         UserQueue<T> queue = queueByUser.computeIfAbsent(user, key -> new UserQueue<>());
-        (isUrgent ? queue.urgentItems : queue.normalItems).addLast(item);
+        queue.nextRound = Math.max(queue.nextRound, round);
+        queue.itemsByPriority.get(priority.ordinal()).addLast(item);
+        queue.size++;
         return ++size > capacity ? evictItem() : null;
     }
 
     /** Removes and returns the next item, or null if the queue is empty. */
     public @Nullable T poll() {
-        return isEmpty() ? null : removeNextItem(queueByUser.firstEntry().getKey());
+        return poll(user -> true);
     }
 
     /** Removes and returns the next item of a user that satisfies {@code isEligible}, or null if there is none. */
     public @Nullable T poll(Predicate<String> isEligible) {
-        return queueByUser.keySet().stream()
-                .filter(isEligible)
-                .findFirst()
-                .map(this::removeNextItem)
-                .orElse(null);
+        String nextUser = null;
+        long minRank = Long.MAX_VALUE;
+        long minRound = Long.MAX_VALUE;
+        Iterator<Map.Entry<String, UserQueue<T>>> entries =
+                queueByUser.entrySet().iterator();
+        while (entries.hasNext()) {
+            Map.Entry<String, UserQueue<T>> entry = entries.next();
+            UserQueue<T> queue = entry.getValue();
+            // A user who is not eligible saves up no turns.
+            queue.nextRound = Math.max(queue.nextRound, round);
+            if (queue.size == 0 && queue.nextRound == round) {
+                entries.remove();
+            } else if (queue.size > 0 && isEligible.test(entry.getKey())) {
+                long rank = queue.nextRound - (long) ADVANCE_TURNS * queue.findHighestPriority();
+                minRound = Math.min(minRound, queue.nextRound);
+                if (rank < minRank) {
+                    minRank = rank;
+                    nextUser = entry.getKey();
+                }
+            }
+        }
+        if (nextUser == null) {
+            return null;
+        }
+        round = minRound;
+        UserQueue<T> queue = Objects.requireNonNull(queueByUser.get(nextUser));
+        queueByUser.putLast(nextUser, queue);
+        queue.nextRound++;
+        queue.size--;
+        size--;
+        return queue.itemsByPriority.get(queue.findHighestPriority()).removeFirst();
     }
 
     /**
@@ -64,13 +113,10 @@ public final class FairQueue<T> {
         Iterator<UserQueue<T>> queues = queueByUser.sequencedValues().reversed().iterator();
         while (expiredItems.size() < maxCount && queues.hasNext()) {
             UserQueue<T> queue = queues.next();
-            while (expiredItems.size() < maxCount
-                    && !queue.normalItems.isEmpty()
-                    && isExpired.test(queue.normalItems.getFirst())) {
-                expiredItems.add(queue.normalItems.removeFirst());
-            }
-            if (queue.getSize() == 0) {
-                queues.remove();
+            ArrayDeque<T> items = queue.itemsByPriority.getFirst();
+            while (expiredItems.size() < maxCount && !items.isEmpty() && isExpired.test(items.getFirst())) {
+                expiredItems.add(items.removeFirst());
+                queue.size--;
             }
         }
         size -= expiredItems.size();
@@ -85,26 +131,14 @@ public final class FairQueue<T> {
         return size == 0;
     }
 
-    private T removeNextItem(String user) {
-        UserQueue<T> queue = Objects.requireNonNull(queueByUser.remove(user));
-        T item = (queue.urgentItems.isEmpty() ? queue.normalItems : queue.urgentItems).removeFirst();
-        if (queue.getSize() > 0) {
-            queueByUser.put(user, queue);
-        }
-        size--;
-        return item;
-    }
-
     private T evictItem() {
-        Map.Entry<String, UserQueue<T>> longest = Collections.max(
-                queueByUser.entrySet(),
-                Comparator.comparingInt(entry -> entry.getValue().getSize()));
-        UserQueue<T> queue = longest.getValue();
-        T item = (queue.normalItems.isEmpty() ? queue.urgentItems : queue.normalItems).removeLast();
-        if (queue.getSize() == 0) {
-            queueByUser.remove(longest.getKey());
-        }
+        UserQueue<T> longest = Collections.max(queueByUser.values(), Comparator.comparingInt(queue -> queue.size));
+        longest.size--;
         size--;
-        return item;
+        return longest.itemsByPriority.stream()
+                .filter(items -> !items.isEmpty())
+                .findFirst()
+                .orElseThrow()
+                .removeLast();
     }
 }

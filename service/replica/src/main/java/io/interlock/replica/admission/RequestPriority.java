@@ -5,25 +5,43 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 
-/** Identifies the requests that are shed last. */
-public final class RequestPriority {
-    private RequestPriority() {}
+/** The order in which an overloaded leader serves requests, lowest first. See journal/overload.md. */
+public enum RequestPriority {
+    NORMAL,
+
+    /** A permit for an opening. It may serve an emergency, but much routine work looks the same. */
+    OPENING,
 
     /**
-     * Returns whether {@code request} may be needed to open a breaker in an emergency: the command itself, or any
-     * dispatch, which finishes work that was already admitted. A cancellation is urgent too, because each
-     * outstanding permit can block an opening and makes later checks slower.
+     * An opening with its dispatch, or an override, which an opening may need. Also a dispatch or cancellation: it ends
+     * admitted work, and each outstanding permit can block an opening and makes later checks slower.
      */
-    public static boolean isUrgent(Request request, GridModel model) {
-        if (request instanceof Request.ProxyCommand proxyCommand) {
-            return isUrgent(proxyCommand.toApiRequest(null), model);
+    IMMEDIATE;
+
+    public static RequestPriority of(Request request, GridModel model) {
+        return switch (request) {
+            case Request.ProxyCommand command -> of(command.toApiRequest(null), model);
+            case Request.Command command when isOpening(command, model) -> command.dispatch() ? IMMEDIATE : OPENING;
+            case Request.Dispatch ignored -> IMMEDIATE;
+            case Request.CancelPermit ignored -> IMMEDIATE;
+            case Request.RequestOverride ignored -> IMMEDIATE;
+            case Request.ApproveOverride ignored -> IMMEDIATE;
+            default -> NORMAL;
+        };
+    }
+
+    /** Returns whether such a request has higher admission limits, and no limit on its wait. */
+    public boolean isUrgent() {
+        return this != NORMAL;
+    }
+
+    private static boolean isOpening(Request.Command command, GridModel model) {
+        if (command.action() != Action.OPEN) {
+            return false;
         }
-        if (request instanceof Request.Command command && command.action() == Action.OPEN) {
-            int point = model.getPoints().findIndex(command.device());
-            return point != IdIndex.ABSENT
-                    && model.isSwitch(point)
-                    && model.getSwitchKind(point).isLoadBreaking();
-        }
-        return request instanceof Request.Dispatch || request instanceof Request.CancelPermit;
+        int point = model.getPoints().findIndex(command.device());
+        return point != IdIndex.ABSENT
+                && model.isSwitch(point)
+                && model.getSwitchKind(point).isLoadBreaking();
     }
 }

@@ -78,7 +78,7 @@ final class LocalReplicaService implements ReplicaService {
     public CompletableFuture<Resource> submitRequest(Submission submission) {
         Request request = submission.request();
         GridModel model = context.committed().getPublishedModel();
-        boolean isUrgent = model != null && RequestPriority.isUrgent(request, model);
+        boolean isUrgent = model != null && RequestPriority.of(request, model).isUrgent();
         long timeoutMs = request instanceof Request.ProposeModel
                 ? ADMINISTRATION_TIMEOUT_MS
                 : context.settings().requestTimeoutMs();

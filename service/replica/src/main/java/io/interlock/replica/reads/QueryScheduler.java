@@ -2,6 +2,7 @@ package io.interlock.replica.reads;
 
 import io.interlock.replica.QueryClass;
 import io.interlock.replica.admission.FairQueue;
+import io.interlock.replica.admission.RequestPriority;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,7 +22,7 @@ final class QueryScheduler {
 
     /** Calls {@code starter} with the callback that frees its worker. The caller bounds the pending queries. */
     void submitQuery(String user, Consumer<Runnable> starter) {
-        queue.add(user, false, new Query(user, starter));
+        queue.add(user, RequestPriority.NORMAL, new Query(user, starter));
         startNextQuery();
     }
 

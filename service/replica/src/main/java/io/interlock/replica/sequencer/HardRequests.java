@@ -6,6 +6,7 @@ import io.interlock.core.api.Submission;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.SearchHints;
 import io.interlock.core.state.InterlockState;
+import io.interlock.replica.admission.RequestPriority;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.workers.StateWorkers;
 import io.interlock.transport.Cancellable;
@@ -113,7 +114,8 @@ final class HardRequests {
         while (!waitingSearches.isEmpty() && runningSearches.size() < workers.getWorkerCount()) {
             Search search = Collections.min(
                     waitingSearches,
-                    Comparator.<Search, Boolean>comparing(waiting -> !waiting.request.isUrgent())
+                    Comparator.<Search, RequestPriority>comparing(waiting -> waiting.request.priority())
+                            .reversed()
                             .thenComparingLong(waiting -> countRunningSearches(
                                     waiting.request.submission().user())));
             waitingSearches.remove(search);

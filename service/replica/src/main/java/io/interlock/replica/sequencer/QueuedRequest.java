@@ -1,13 +1,14 @@
 package io.interlock.replica.sequencer;
 
 import io.interlock.core.api.Submission;
+import io.interlock.replica.admission.RequestPriority;
 import io.interlock.replica.peer.OperationResult;
 import java.util.function.Consumer;
 
 /** A request that the leader has accepted and not decided. */
 record QueuedRequest(
         Submission submission,
-        boolean isUrgent,
+        RequestPriority priority,
         long arrivalLogTimeMs,
         long deadlineLogTimeMs,
         Consumer<OperationResult> callback) {}

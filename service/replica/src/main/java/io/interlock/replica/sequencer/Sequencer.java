@@ -91,13 +91,13 @@ public final class Sequencer {
         if (isClosed) {
             return;
         }
-        boolean isUrgent = RequestPriority.isUrgent(
-                submission.request(), speculative.getState().getModel());
-        if (isUrgent) {
+        RequestPriority priority =
+                RequestPriority.of(submission.request(), speculative.getState().getModel());
+        if (priority.isUrgent()) {
             urgentRequestGate.accept(
-                    submission.request(), () -> queueRequest(submission, true, deadlineLogTimeMs, callback));
+                    submission.request(), () -> queueRequest(submission, priority, deadlineLogTimeMs, callback));
         } else {
-            queueRequest(submission, false, deadlineLogTimeMs, callback);
+            queueRequest(submission, priority, deadlineLogTimeMs, callback);
         }
     }
 
@@ -107,7 +107,10 @@ public final class Sequencer {
     }
 
     private void queueRequest(
-            Submission submission, boolean isUrgent, long deadlineLogTimeMs, Consumer<OperationResult> callback) {
+            Submission submission,
+            RequestPriority priority,
+            long deadlineLogTimeMs,
+            Consumer<OperationResult> callback) {
         if (isClosed) {
             return;
         }
@@ -117,8 +120,8 @@ public final class Sequencer {
         }
         QueuedRequest evicted = queue.add(
                 submission.user(),
-                isUrgent,
-                new QueuedRequest(submission, isUrgent, nowMs, deadlineLogTimeMs, callback));
+                priority,
+                new QueuedRequest(submission, priority, nowMs, deadlineLogTimeMs, callback));
         if (evicted != null) {
             shedRequest(evicted, "The leader's request queue is full");
         }

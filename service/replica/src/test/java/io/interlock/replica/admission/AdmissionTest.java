@@ -1,5 +1,8 @@
 package io.interlock.replica.admission;
 
+import static io.interlock.replica.admission.RequestPriority.IMMEDIATE;
+import static io.interlock.replica.admission.RequestPriority.NORMAL;
+import static io.interlock.replica.admission.RequestPriority.OPENING;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,10 +16,10 @@ class AdmissionTest {
     @Test
     void queueServesUsersInTurnAndUrgentItemsFirst() {
         FairQueue<String> queue = new FairQueue<>(10);
-        queue.add("alice", false, "a1");
-        queue.add("alice", false, "a2");
-        queue.add("alice", true, "urgent");
-        queue.add("bob", false, "b1");
+        queue.add("alice", NORMAL, "a1");
+        queue.add("alice", NORMAL, "a2");
+        queue.add("alice", OPENING, "urgent");
+        queue.add("bob", NORMAL, "b1");
 
         assertThat(Stream.generate(queue::poll).takeWhile(Objects::nonNull))
                 .containsExactly("urgent", "b1", "a1", "a2");
@@ -24,14 +27,41 @@ class AdmissionTest {
     }
 
     @Test
+    void urgentItemsPassTheBacklogOfOtherUsersInOrderOfPriority() {
+        FairQueue<String> queue = new FairQueue<>(1_000);
+        for (int index = 0; index < 400; index++) {
+            queue.add("user" + index % 40, NORMAL, "normal");
+        }
+        IntStream.range(0, 60).forEach(index -> queue.poll());
+        queue.add("user18", OPENING, "opening");
+        queue.add("user19", IMMEDIATE, "dispatch");
+
+        assertThat(Stream.generate(queue::poll).limit(3)).containsExactly("dispatch", "opening", "normal");
+    }
+
+    @Test
+    void floodOfUrgentItemsGetsOnlyTheShareOfItsUser() {
+        FairQueue<String> queue = new FairQueue<>(1_000);
+        IntStream.range(0, 200).forEach(index -> queue.add("bob", NORMAL, "normal"));
+        int floodCount = 0;
+        // The flooder has no backlog while it is served first.
+        for (int turn = 0; turn < 200; turn++) {
+            queue.add("alice", IMMEDIATE, "flood");
+            floodCount += "flood".equals(queue.poll()) ? 1 : 0;
+        }
+
+        assertThat(floodCount).isEqualTo(100 + FairQueue.ADVANCE_TURNS);
+    }
+
+    @Test
     void fullQueueEvictsFromTheLongestUserAndUrgentItemsLast() {
         FairQueue<String> queue = new FairQueue<>(3);
-        queue.add("alice", false, "normal");
-        queue.add("alice", true, "urgent1");
-        queue.add("alice", true, "urgent2");
+        queue.add("alice", NORMAL, "normal");
+        queue.add("alice", OPENING, "urgent1");
+        queue.add("alice", OPENING, "urgent2");
 
-        assertThat(queue.add("bob", false, "b1")).isEqualTo("normal");
-        assertThat(queue.add("carol", false, "c1")).isEqualTo("urgent2");
+        assertThat(queue.add("bob", NORMAL, "b1")).isEqualTo("normal");
+        assertThat(queue.add("carol", NORMAL, "c1")).isEqualTo("urgent2");
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.replica.ReplicaStatus;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.FairQueue;
+import io.interlock.replica.admission.RequestPriority;
 import io.interlock.server.http.routing.Exchange;
 import io.interlock.server.http.routing.ProblemException;
 import io.interlock.server.http.routing.ResponseQuota;
@@ -199,7 +200,7 @@ public final class EventHub implements AutoCloseable {
                 publishTo(subscriber, current);
             } else if (responseQuota.hasCapacity(subscriber.user)) {
                 subscriber.isQueuedForReplay = true;
-                replayQueue.add(subscriber.user, false, subscriber);
+                replayQueue.add(subscriber.user, RequestPriority.NORMAL, subscriber);
             }
         }
         long startNs = System.nanoTime();
