@@ -83,7 +83,8 @@ final class TelemetryFilter {
         Watermark watermark = findNewerWatermark(stream, report);
         boolean isSameEpoch = stream.hasEpoch(report.epoch());
         boolean hasGap = !isSameEpoch || report.fromSequence() > stream.sequence();
-        if (hasGap && isSameEpoch && isCoveredByOtherGateway(stream)) {
+        // A followed gateway has a stream of its own, which no other can continue.
+        if (hasGap && isSameEpoch && !followedStations.contains(report.station()) && isCoveredByOtherGateway(stream)) {
             return;
         }
         boolean usesSnapshot = hasCurrentSnapshot(report)

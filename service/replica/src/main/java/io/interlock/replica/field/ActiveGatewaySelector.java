@@ -73,6 +73,9 @@ final class ActiveGatewaySelector {
         final long startNs;
         boolean isDeactivationSent;
 
+        /** True if the gateway is about to close this connection, because a deactivation is on its way. */
+        boolean isClosing;
+
         Member(String gateway, Phase phase, long startNs) {
             this.gateway = gateway;
             this.phase = phase;
@@ -88,7 +91,9 @@ final class ActiveGatewaySelector {
         stations = state.stations();
         isProxied = state.isProxied();
         Phase phase = state.phase();
-        Member previous = membersByGateway.put(gateway, new Member(gateway, phase, nowNs - state.timeSinceStartNs()));
+        Member member = new Member(gateway, phase, nowNs - state.timeSinceStartNs());
+        Member previous = membersByGateway.put(gateway, member);
+        member.isClosing = previous != null && previous.isClosing && phase.isStarted();
 
         if (phase.isStarted() && isAbout(suspectedEviction, gateway)) {
             countEviction(nowNs);
@@ -175,6 +180,7 @@ final class ActiveGatewaySelector {
         for (Member member : membersByGateway.values()) {
             if (!member.equals(active) && !member.isDeactivationSent) {
                 member.isDeactivationSent = true;
+                member.isClosing = member.phase == Phase.STARTING || member.phase.isStarted();
                 environment.sendActivation(member.gateway, stations.getFirst(), false);
             }
         }
@@ -196,11 +202,16 @@ final class ActiveGatewaySelector {
     private @Nullable Member findActiveMember() {
         Member latest = null;
         for (Member member : membersByGateway.values()) {
-            if (member.phase.isStarted() && (latest == null || member.startNs - latest.startNs > 0)) {
+            if (member.phase.isStarted() && (latest == null || isPreferred(member, latest))) {
                 latest = member;
             }
         }
         return latest;
+    }
+
+    /** An outstation that returns confirms the STARTDT of both gateways at once, and each would deactivate the other. */
+    private static boolean isPreferred(Member member, Member other) {
+        return member.isClosing == other.isClosing ? member.startNs - other.startNs > 0 : other.isClosing;
     }
 
     private @Nullable Member findStandbyMember() {

@@ -141,26 +141,43 @@ final class ActiveGateways implements ActiveGatewaySelector.Environment {
                 .add(station);
     }
 
-    /** Delays an opening at a station without a started connection while a standby starts. Others are admitted at once. */
+    /** Delays an opening while a standby starts, or while a fresh station changes its stream. Others are admitted at once. */
     private void admitOpening(Request request, Runnable admission) {
-        String station = selectorsByStation.isEmpty() ? null : findStation(request);
-        ActiveGatewaySelector selector = station == null ? null : selectorsByStation.get(station);
-        Long activationNs = station == null || selector == null || isStationFresh(station)
-                ? null
-                : selector.startForOpening(loop.getMonotonicTimeNs());
-        if (station != null && activationNs != null) {
-            flushActivations();
-            admitWhenFresh(station, admission, activationNs + MAX_OPENING_DELAY_NS);
+        String station = findStation(request);
+        Long changeStartNs = station == null || isDeliverable(station) ? null : startStreamChange(station);
+        if (station != null && changeStartNs != null) {
+            admitWhenDeliverable(station, admission, changeStartNs + MAX_OPENING_DELAY_NS);
         } else {
             admission.run();
         }
     }
 
-    private void admitWhenFresh(String station, Runnable admission, long deadlineNs) {
-        if (isStationFresh(station) || loop.getMonotonicTimeNs() - deadlineNs >= 0) {
+    /** Returns since when a new stream of {@code station} is expected, or null if none is. */
+    private @Nullable Long startStreamChange(String station) {
+        long nowNs = loop.getMonotonicTimeNs();
+        ActiveGatewaySelector selector = selectorsByStation.get(station);
+        Long activationNs = selector == null ? null : selector.startForOpening(nowNs);
+        flushActivations();
+        return isStationFresh(station) ? Long.valueOf(nowNs) : activationNs;
+    }
+
+    /** Readings stay fresh for a while after the stream that could carry a command has ended. */
+    private boolean isDeliverable(String station) {
+        StationLink link = findLink(station);
+        return link != null
+                && link.status() == StationLink.Status.FRESH
+                && (link.activeGateway() != null
+                        || !sequencer
+                                .getSpeculativeState()
+                                .getCommissioning(station)
+                                .isIec104());
+    }
+
+    private void admitWhenDeliverable(String station, Runnable admission, long deadlineNs) {
+        if (isDeliverable(station) || loop.getMonotonicTimeNs() - deadlineNs >= 0) {
             admission.run();
         } else {
-            loop.schedule(OPENING_CHECK_INTERVAL_NS, () -> admitWhenFresh(station, admission, deadlineNs));
+            loop.schedule(OPENING_CHECK_INTERVAL_NS, () -> admitWhenDeliverable(station, admission, deadlineNs));
         }
     }
 

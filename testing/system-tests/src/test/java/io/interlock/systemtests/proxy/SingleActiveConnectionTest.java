@@ -24,6 +24,7 @@ class SingleActiveConnectionTest extends AbstractOutstationTest {
 
     @BeforeEach
     void startCluster() throws IOException {
+        pointList += "A,event buffer,overflow,5,9,\n";
         startGateways("'singleActiveConnection': true");
         first = getLink().activeGateway();
         second = getStandbyGateway();
@@ -100,6 +101,31 @@ class SingleActiveConnectionTest extends AbstractOutstationTest {
         runForMs(100);
 
         assertThat(openBreaker().reasons()).map(Reason::code).containsExactly(ReasonCode.UNDELIVERABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 10, 20, 40, 80, 160, 320})
+    void openingAfterAnOverflowIsExecuted(int delayMs) {
+        outstation.setPosition(1, "02");
+        runForMs(100);
+        outstation.active.sendAsdu("0101 0300 0500 090000 01");
+        runForMs(delayMs);
+
+        assertThat(openBreaker().reasons()).isEmpty();
+        runForMs(1_000);
+        assertThat(outstation.executeCount).isOne();
+    }
+
+    @Test
+    void outstationThatConfirmsBothGatewaysAtOnceKeepsOneConnection() {
+        rtuProcess.pause();
+        runForMs(12_000);
+        outstation.evictsConnections = false;
+        rtuProcess.resume();
+        runForMs(150);
+
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+        assertThat(openBreaker().reasons()).map(Reason::code).containsExactly(ReasonCode.ALREADY_IN_POSITION);
     }
 
     @Test

@@ -38,6 +38,7 @@ final class SingleMasterOutstation {
     final List<String> queuedEvents = new ArrayList<>();
 
     boolean queuesEvents;
+    boolean evictsConnections = true;
     int executeCount;
     boolean rejectsCommands;
     /** Returns true if it has handled a request instead of this class. */
@@ -92,7 +93,7 @@ final class SingleMasterOutstation {
 
         @Override
         void handleAsdu(String hex) {
-            if (!equals(active)) {
+            if (evictsConnections && !equals(active)) {
                 connection.close("the connection is not active");
             } else if (!requestInterceptor.test(hex)) {
                 answerRequest(hex);
