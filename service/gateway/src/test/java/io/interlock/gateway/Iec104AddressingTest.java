@@ -141,6 +141,22 @@ class Iec104AddressingTest extends AbstractIec104Test {
         assertThat(leader.getValues("A.Q0")).containsExactly(expected, UNCONFIRMED);
     }
 
+    /** The switch is closed. Each event is the address of a contact, 11 (closed) or 12 (open), and its state. */
+    @ParameterizedTest
+    @CsvSource({"11=0 11=1, 0", "11=0 12=1 12=0 11=1, 1", "11=0 12=1 11=1 12=0, 1"})
+    void pairPassesAPositionOnlyWithBothContacts(String events, int expectedCount) {
+        station.setReply(AsduType.M_SP_NA_1, 11, 1, 0);
+        station.setReply(AsduType.M_SP_NA_1, 12, 0, 0);
+        dialStations(HEADER + "A,A.Q0,single_pair,5,11,,,,12", STATION_A);
+        runForMs(3000);
+        for (String event : events.split(" ", -1)) {
+            station.sendEvent(AsduType.M_SP_TB_1, Integer.parseInt(event.substring(0, 2)), event.charAt(3) - '0');
+        }
+        runForMs(1000);
+
+        assertThat(leader.getPassedPositions("A")).hasSize(expectedCount);
+    }
+
     @Test
     void readsAMeasurementWithoutQualityDescriptor() {
         station.setReply(AsduType.M_ME_ND_1, 3, 0x54F1, 0);

@@ -113,25 +113,27 @@ class Iec104DriverTest extends AbstractIec104Test {
             station.sendEvent(M_DP_TB_1, 1, DOUBLE_OFF);
             runForMs(650);
 
-            assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, UNCONFIRMED, OPEN);
+            assertThat(leader.getValues("A.Q0")).containsExactly(OPEN, UNCONFIRMED, UNCONFIRMED, OPEN);
         }
 
-        /** The switch starts open. A step is a reply (R) or an event (E) with the state 0, 1 (open) or 2, or a 16 s wait. */
+        /** The switch starts open. A step is a reply (R) or an event (E) with the state 0, 1 (open) or 2, an overflow (O), or a 16 s wait. */
         @ParameterizedTest
         @CsvSource({
-            "R1 E2 E1, CLOSED",
-            "R1 R2 E1 E0 E2, ''",
-            "R1 R2 R1 E0 E2 E0 E1, ''",
-            "R1 R2 R1 R2 E2 E1 E1 E2, ''",
-            "R1 R2 E1 E2 E1 E2, OPEN",
-            "R1 R2 R1 E2 E1 E2 E1, CLOSED",
-            "R1 R2 W E1 E2, OPEN",
-            "E2 E1, ''"
+            "E2 E1, CLOSED",
+            "R2 E1 E0 E2, ''",
+            "R2 R1 E0 E2 E0 E1, ''",
+            "R2 R1 R2 E2 E1 E1 E2, ''",
+            "R2 E1 E2 E1 E2, OPEN",
+            "R2 R1 E2 E1 E2 E1, CLOSED",
+            "R2 W E1 E2, OPEN",
+            "O R1 E2 E1, CLOSED",
+            "O E1 R1 R1 E2 E1, ''"
         })
         void reportsOnlyTheMovementsBetweenPollsThatNoReplyHasShown(String steps, String expectedPositions) {
             for (String step : steps.split(" ", -1)) {
                 switch (step.charAt(0)) {
                     case 'E' -> station.sendEvent(M_DP_TB_1, 1, step.charAt(1) - '0');
+                    case 'O' -> station.sendEvent(AsduType.M_SP_TB_1, 9, 1);
                     case 'R' -> {
                         station.setReply(M_DP_NA_1, 1, step.charAt(1) - '0', 0);
                         runForMs(650);

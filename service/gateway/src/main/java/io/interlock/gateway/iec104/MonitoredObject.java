@@ -63,6 +63,11 @@ final class MonitoredObject {
         return rawValue;
     }
 
+    /** Returns the value of the latest event, even if no reply has confirmed it. */
+    int getLatestRawValue() {
+        return latestEvent.isPresent() ? latestEvent.getRawValue() : rawValue;
+    }
+
     boolean hasEvent(UnconfirmedEvent event) {
         return latestEvent.equals(event);
     }
@@ -113,15 +118,14 @@ final class MonitoredObject {
     boolean applyEvent(int eventValue, long nowNs) {
         boolean wasChange = latestEvent.isChange();
         if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
-            if (latestEvent.isPresent()
-                    && address == point.address()
-                    && (latestEvent.isAdopted() || !isEventOutdated)) {
-                station.getStream().appendPassedValue(pointIndex, latestEvent.getRawValue());
+            if (latestEvent.isPresent() && (latestEvent.isAdopted() || !isEventOutdated)) {
+                station.publishPassedValue(pointIndex, latestEvent.getRawValue());
             }
             latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue));
             isEventOutdated = true;
         }
-        isEventOutdated &= !movements.recordEvent(eventValue, nowNs);
+        boolean isInBacklog = station.recordEvent(nowNs);
+        isEventOutdated &= !movements.recordEvent(eventValue, nowNs) || isInBacklog;
         if (wasChange || latestEvent.isChange()) {
             station.getMonitor().recordChange(latestEvent);
         }

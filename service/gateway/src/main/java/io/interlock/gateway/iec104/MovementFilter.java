@@ -12,11 +12,8 @@ final class MovementFilter {
     /** Twice the time of a large general interrogation at 9.6 kbit/s. After it, an overtaken event counts as lost. */
     private static final long MAX_EVENT_DELAY_NS = SECONDS.toNanos(15);
 
-    /** The first reply of a stream can have overtaken any number of events. */
-    private static final int INITIAL_REPLY_COUNT = 2;
-
     private boolean isClosed;
-    private int remainingInitialReplyCount = INITIAL_REPLY_COUNT;
+    private boolean hasReply;
 
     /** The movements that replies have shown and events have not. If it is odd, the events are at the other position. */
     private int overtakenCount;
@@ -28,11 +25,11 @@ final class MovementFilter {
         if (!isEndPosition(rawValue)) {
             return;
         }
-        if (updatePosition(rawValue) && remainingInitialReplyCount < INITIAL_REPLY_COUNT) {
+        if (updatePosition(rawValue) && hasReply) {
             overtakenCount = countOvertakenMovements(nowNs) + 1;
             lastOvertakeNs = nowNs;
         }
-        remainingInitialReplyCount = Math.max(0, remainingInitialReplyCount - 1);
+        hasReply = true;
     }
 
     /** Returns true if the event ends a movement that no reply or earlier event has shown. */
@@ -42,7 +39,7 @@ final class MovementFilter {
         }
         overtakenCount = countOvertakenMovements(nowNs);
         if (overtakenCount == 0) {
-            return updatePosition(rawValue) && remainingInitialReplyCount == 0;
+            return updatePosition(rawValue);
         }
         boolean wasClosedInEvents = isClosed == (overtakenCount % 2 == 0);
         if (wasClosedInEvents != (rawValue == SWITCH_STATE_CLOSED_VALUE)) {

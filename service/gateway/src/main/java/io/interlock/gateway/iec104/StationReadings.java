@@ -1,6 +1,7 @@
 package io.interlock.gateway.iec104;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.PointImage;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The readings of one station on one connection, and the stream that reports them. */
 final class StationReadings {
+    private static final long MAX_INITIAL_BACKLOG_NS = SECONDS.toNanos(2);
+
     private final StationMonitor monitor;
     private final BiFunction<Long, PointImage, ChangeStream> streamFactory;
     private final List<Point> points = new ArrayList<>();
@@ -27,6 +30,9 @@ final class StationReadings {
     private final int commonAddressCount;
     private ChangeStream stream;
     private @Nullable String pointProblem;
+
+    /** When the last event arrived that preceded the first poll of a stream. */
+    private @Nullable Long lastEarlyEventNs;
 
     /** A switch or sensor with its object; or, for a pair, the closed and the open contact. */
     private record Point(PointAddress addresses, List<MonitoredObject> objects) {
@@ -111,6 +117,24 @@ final class StationReadings {
 
     void publishPoint(int index) {
         stream.appendUpdate(index, points.get(index).getRawValue());
+    }
+
+    /**
+     * Records an event, and returns true if it may be older than the first reply of the stream. After a connection or
+     * an overflow, that reply can overtake any number of queued events, of which the first ones arrive before it.
+     */
+    boolean recordEvent(long nowNs) {
+        if (!hasWatermark()) {
+            lastEarlyEventNs = nowNs;
+        }
+        return lastEarlyEventNs != null && nowNs - lastEarlyEventNs < MAX_INITIAL_BACKLOG_NS;
+    }
+
+    /** Reports that a switch is leaving the unconfirmed {@code rawValue}, unless only one contact of a pair has shown it. */
+    void publishPassedValue(int index, int rawValue) {
+        if (points.get(index).objects().stream().allMatch(object -> object.getLatestRawValue() == rawValue)) {
+            stream.appendPassedValue(index, rawValue);
+        }
     }
 
     /** Records a complete poll. The station is as fresh as the oldest poll of its common addresses. */

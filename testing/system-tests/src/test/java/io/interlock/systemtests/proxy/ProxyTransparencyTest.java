@@ -297,7 +297,7 @@ class ProxyTransparencyTest extends AbstractProxyTest {
     @Test
     void eventsThatAReplyHasOvertakenRaiseNoTrip() throws IOException {
         startProxy("");
-        runForMs(1_000);
+        runForMs(3_000);
         outstation.queuesEvents = true;
         closeBreaker();
         sendRequest("2e01 0600 0500 110000 81");
