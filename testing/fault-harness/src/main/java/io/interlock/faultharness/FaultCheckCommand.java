@@ -100,7 +100,7 @@ public final class FaultCheckCommand implements Callable<Integer> {
     @Option(names = "--update-rate", description = "Station updates per second.")
     int updateRate = 150_000;
 
-    @Option(names = "--leader-timeout-ms", description = "Default: that of the service.")
+    @Option(names = "--leader-timeout-ms", description = "Default: as for up.")
     @Nullable
     Integer leaderTimeoutMs;
 

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the files of a loopback cluster, or checks that the options agree with the cluster that is stored. */
-final class LocalDeployment {
+public final class LocalDeployment {
     private static final String LOOPBACK = "127.0.0.1";
 
     /** With fewer cores, the processes of a whole cluster preempt each other for longer than the default timeout. */
@@ -85,18 +85,22 @@ final class LocalDeployment {
         }
     }
 
-    static Deployment createDeployment(LocalClusterOptions options, PortAllocator ports) {
-        Integer leaderTimeoutMs = options.leaderTimeoutMs;
-        if (leaderTimeoutMs == null && Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_DEFAULT_TIMEOUT) {
-            leaderTimeoutMs = SMALL_MACHINE_LEADER_TIMEOUT_MS;
+    /** Returns {@code requestedMs} or, if that is null, the default for a whole cluster on this machine. Null is the service's. */
+    public static @Nullable Integer selectLeaderTimeoutMs(@Nullable Integer requestedMs) {
+        if (requestedMs == null && Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_DEFAULT_TIMEOUT) {
+            return SMALL_MACHINE_LEADER_TIMEOUT_MS;
         }
+        return requestedMs;
+    }
+
+    static Deployment createDeployment(LocalClusterOptions options, PortAllocator ports) {
         return new Deployment(
                 Deployment.FORMAT,
                 createHosts("r", Objects.requireNonNullElse(options.replicaCount, 3), ports),
                 createHosts("g", Objects.requireNonNullElse(options.gatewayCount, 2), ports),
                 createHost("simulator", ports),
                 options.isHttps,
-                leaderTimeoutMs);
+                selectLeaderTimeoutMs(options.leaderTimeoutMs));
     }
 
     private static List<Host> createHosts(String idPrefix, int count, PortAllocator ports) {

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * clients have no fast failover, so for them every fault does.
  */
 record AnswerTimeCheck(ClientHistory clients, Report report) {
-    private static final long DEADLINE_MS = 250;
+    static final long DEADLINE_MS = 250;
 
     /** {@code latencyMs} is infinite if no attempt got a final reply. */
     private record TimedRequest(String key, long sendNs, double latencyMs, boolean hasFastFailover) {

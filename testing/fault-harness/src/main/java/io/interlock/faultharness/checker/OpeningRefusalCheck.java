@@ -1,6 +1,7 @@
 package io.interlock.faultharness.checker;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.grid.Value;
@@ -110,16 +111,21 @@ final class OpeningRefusalCheck {
                                         refusal.decision().device().station(), fault.startNs(), refusal.latestNs()));
     }
 
-    /** The delivery window of a SCADA's command starts at the proxy, so a fault or its recovery can outlast it. */
+    /**
+     * The delivery window of a SCADA's command starts at the proxy, or at the start of a stall of the proxy. So a fault or
+     * an overload can outlast it. The record must show a confirmation that was itself late, or that fault.
+     */
     private boolean mayHaveMissedDeadline(TimedDecision refusal) {
-        return refusal.decision().citesDeliveryDeadline()
-                && run.clients()
-                        .findScadaCommand(refusal.decision())
-                        .filter(command -> refusal.latestNs() - command.sendNs() > ExecutionCheck.PROXY_DELIVERY_NS
-                                && !run.service()
-                                        .listFaults(command.sendNs() - RECOVERY_NS, refusal.latestNs())
-                                        .isEmpty())
-                        .isPresent();
+        ScadaCommand command =
+                run.clients().findScadaCommand(refusal.decision()).orElse(null);
+        if (command == null || !refusal.decision().citesDeliveryDeadline()) {
+            return false;
+        }
+        return command.receiveNs() - command.sendNs() > MILLISECONDS.toNanos(AnswerTimeCheck.DEADLINE_MS)
+                || (refusal.latestNs() - command.sendNs() > ExecutionCheck.PROXY_DELIVERY_NS
+                        && !run.service()
+                                .listFaults(command.sendNs() - RECOVERY_NS, refusal.latestNs())
+                                .isEmpty());
     }
 
     private boolean isFresh(TimedDecision timed) {

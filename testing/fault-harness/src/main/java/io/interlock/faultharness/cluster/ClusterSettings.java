@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The size of a {@link ProxiedCluster}.
  *
- * @param leaderTimeoutMs null for the service's default
+ * @param leaderTimeoutMs null for the default of {@code up}
  * @param hasOwnClocks whether each process runs under libfaketime
  * @param patchDirectory classes that replace those of the service, or null
  */

@@ -14,6 +14,7 @@ import io.interlock.deployment.Deployment.Host;
 import io.interlock.deployment.DeploymentDirectory;
 import io.interlock.deployment.Iec104Options;
 import io.interlock.deployment.InitialUsers;
+import io.interlock.deployment.LocalDeployment;
 import io.interlock.deployment.SimulatedField;
 import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.RecordedObservation;
@@ -66,7 +67,7 @@ public final class ProxiedCluster implements AutoCloseable {
                 GATEWAYS.stream().map(this::createHost).toList(),
                 createHost(SIMULATOR),
                 false,
-                settings.leaderTimeoutMs());
+                LocalDeployment.selectLeaderTimeoutMs(settings.leaderTimeoutMs()));
     }
 
     /** The extra port is where a replica really accepts its peers. Its registered peer address stays unbound. */

@@ -76,6 +76,19 @@ class OpeningCheckTest {
         run.decideClose(7.9, "PERMITTED", "B.Q0", "p1");
         run.reportHealthy(7);
         run.sampleLinksAround(8, "B");
+        refuseScadaOpening(sendTime, message);
+        run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7.9, OPENING_EXCEPTION", "7, ANSWER_TIME"})
+    void reportsMissedDeadlineWithoutAFault(double sendTime, Promise expected) throws IOException {
+        run.sampleLinksAround(8, "B");
+        refuseScadaOpening(sendTime, "delivery deadline");
+        run.assertViolation(directory, expected);
+    }
+
+    private void refuseScadaOpening(double sendTime, String message) {
         ObjectNode refusal = run.createDecision("REFUSED", "A.QC", "")
                 .put("action", "OPEN")
                 .put("user", ScadaCommand.USER)
@@ -85,7 +98,6 @@ class OpeningCheckTest {
         run.addObservation(new ScadaCommand(
                 "00", "SELECT", ScriptedRecord.toNanos(sendTime), ScriptedRecord.toNanos(8.01), "NEGATIVE"));
         run.decideClose(8.1, "REFUSED", "B.Q9", "");
-        run.assertViolation(directory, expected);
     }
 
     /** The dispatch is at second 5. The first leader ends at second 10. */
