@@ -41,6 +41,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the claims that have no proof into {@link Reason}s. */
@@ -195,31 +196,28 @@ final class ReasonFactory {
 
     /** All holds on the side of the violation are violated, unless it rests on the boundary load of particular ones. */
     private IntSet listViolatedHolds(Solution.Witness witness, Facts facts, int maxCount) {
-        Atom atom = !witness.elements().isEmpty()
-                ? new Atom(
-                        Frame.CONDUCTING.withView(View.WITHOUT_SWITCHES),
-                        witness.elements().getInt(0),
-                        Feature.HOLD,
-                        IdIndex.ABSENT,
-                        null)
-                : witness.literals().stream()
-                        .map(Formula.Literal::atom)
-                        .filter(candidate -> candidate.features() == Feature.HOLD)
-                        .findFirst()
-                        .orElseThrow();
         WorldSet world = new WorldSet(facts).withValues(witness.activePoints(), true);
+        PathFinder finder = state.getWorkspace().pathFinder();
+        Atom hold = findPath(witness, Feature.HOLD).orElseThrow();
+        Optional<PathFinder.Result> load = findPath(witness, Feature.HELD_LOAD)
+                .map(atom -> finder.findPath(world, atom, Truth.TRUE, Long.MAX_VALUE));
+        Frame frame = load.isPresent() ? Frame.CONDUCTING.withView(View.WITHOUT_SWITCHES) : hold.frame();
+        int start = load.map(PathFinder.Result::endNode).orElse(hold.start());
         IntSet nodes = new IntLinkedOpenHashSet();
         for (boolean isFound = true; isFound && nodes.size() < maxCount; ) {
-            PathFinder.Result path = state.getWorkspace()
-                    .pathFinder()
-                    .findPath(
-                            world,
-                            new Atom(atom.frame(), atom.start(), Feature.HOLD, IdIndex.ABSENT, nodes),
-                            Truth.TRUE,
-                            Long.MAX_VALUE);
+            PathFinder.Result path = finder.findPath(
+                    world, new Atom(frame, start, Feature.HOLD, IdIndex.ABSENT, nodes), Truth.TRUE, Long.MAX_VALUE);
             isFound = path.isFound() && nodes.add(path.endNode());
         }
         return nodes;
+    }
+
+    /** Returns the atom of a path to {@code feature} that {@code witness} relies on. */
+    private static Optional<Atom> findPath(Solution.Witness witness, int feature) {
+        return witness.literals().stream()
+                .filter(literal -> literal.isPositive() && literal.atom().features() == feature)
+                .map(Formula.Literal::atom)
+                .findFirst();
     }
 
     /** An override covers only the disconnectors that its reasons name, so an OVERRIDABLE rule gets a reason for each. */

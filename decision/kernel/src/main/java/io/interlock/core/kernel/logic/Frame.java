@@ -53,6 +53,14 @@ public record Frame(View view, Mode mode, @Nullable FixedPosition positions) {
         return new Formula.Quantifier(false, new Domain(this, start, feature, barrierFeatures), body);
     }
 
+    /**
+     * Returns the formula "every element of the {@link Domain} satisfies {@code body}". In a rule, it may only turn true when
+     * {@code start} stops reaching an element.
+     */
+    public Formula forAll(int start, int feature, int barrierFeatures, IntFunction<Formula> body) {
+        return new Formula.Quantifier(true, new Domain(this, start, feature, barrierFeatures), body);
+    }
+
     /** Returns UNCERTAIN unless this frame fixes the position of {@code point}. */
     Truth getFixedValue(int point) {
         for (FixedPosition position = positions; position != null; position = position.next) {

@@ -27,6 +27,8 @@ public record Gain(SwitchMovement movement) {
             case Deferred deferred -> deferred.isRedundant ? Formula.of(false) : deriveFormula(deferred.getFormula());
             case Junction(boolean isAll, List<Formula> operands) ->
                 constrainJunction(Formula.mapOperands(false, operands, this::deriveFormula), formula, isAll);
+            case Quantifier quantifier
+            when quantifier.isAll() -> constrainJunction(losesElement(quantifier.getDomain()), formula, true);
             case Quantifier quantifier -> mapBody(quantifier, this::deriveBody);
         };
     }
@@ -38,17 +40,20 @@ public record Gain(SwitchMovement movement) {
                 Formula.defer(() -> isAll ? fixFormula(junction, true) : not(fixFormula(junction, false))));
     }
 
-    /** Every quantifier of a rule is existential. Its domain is the one with the device moved. */
+    /** An opening separates an element of {@code domain} from its start. */
+    private Formula losesElement(Domain domain) {
+        Atom atom = new Atom(domain.frame(), domain.start(), domain.feature(), IdIndex.ABSENT, null);
+        return movement.isClose() ? Formula.of(false) : crossesDevice(atom, (near, far) -> Formula.of(true));
+    }
+
+    /** The domain of the result is the one with the device moved. */
     private Formula mapBody(Quantifier quantifier, UnaryOperator<Formula> function) {
-        if (quantifier.isAll()) {
-            throw new IllegalArgumentException("the quantifier over " + quantifier.getDomain() + " is universal");
-        }
+
         Domain domain = quantifier.getDomain();
         Frame frame = domain.frame().withPosition(movement.device(), movement.isClose());
-        return frame.exists(
-                domain.start(),
-                domain.feature(),
-                domain.barrierFeatures(),
+        return new Quantifier(
+                quantifier.isAll(),
+                new Domain(frame, domain.start(), domain.feature(), domain.barrierFeatures()),
                 element -> Formula.defer(() -> function.apply(quantifier.createBody(element))));
     }
 
@@ -71,9 +76,14 @@ public record Gain(SwitchMovement movement) {
 
     /** With the device closed, {@code atom} holds if {@link #avoidsDevice} or this formula does. */
     private Formula usesDevice(Atom atom) {
+        return crossesDevice(atom, (near, far) -> not(avoidsDevice(atom, near)));
+    }
+
+    /** The start of {@code atom} reaches a target through the device, whose terminals satisfy {@code condition}. */
+    private Formula crossesDevice(Atom atom, SwitchMovement.SidedFormula condition) {
         Frame open = atom.frame().withPosition(movement.device(), false);
         SwitchMovement.SidedFormula entersDevice =
-                (near, far) -> allOf(not(avoidsDevice(atom, near)), open.connects(atom.start(), near));
+                (near, far) -> allOf(condition.createFormula(near, far), open.connects(atom.start(), near));
         if (movement.isEarthingSwitch()) {
             boolean isTarget = (atom.features() & (movement.isClose() ? EARTH : EARTH | REPORTED_EARTH)) != 0;
             return isTarget ? entersDevice.createFormula(movement.node1(), IdIndex.ABSENT) : Formula.of(false);

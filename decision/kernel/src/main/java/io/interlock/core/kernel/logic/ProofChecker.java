@@ -1,7 +1,7 @@
 package io.interlock.core.kernel.logic;
 
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.kernel.logic.Formula.Junction;
 import io.interlock.core.kernel.logic.Formula.Literal;
@@ -19,16 +19,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a proof that no world satisfies a formula. It trusts nothing in the proof. */
 public final class ProofChecker {
     /** Bounds the recursion. A deeper proof is rejected. */
     public static final int MAX_DEPTH = 200;
 
+    private static final Junction UNKNOWN_JUNCTION = new Junction(true, List.of());
+
     private final Traversal traversal;
     private final Iterator<Step> steps;
     private final Map<Domain, IntList> domains = new HashMap<>();
-    private final Map<Formula, Junction> expansions = new HashMap<>();
+    private final Map<Domain, IntList> instances = new HashMap<>();
+    private final Map<Quantifier, Junction> expansions = new HashMap<>();
 
     private ProofChecker(Traversal traversal, List<Step> proof) {
         this.traversal = traversal;
@@ -60,6 +64,8 @@ public final class ProofChecker {
                             key -> isGridWide && key.feature() == TRAVELING_DISCONNECTOR
                                     ? key.listAllTravelingDisconnectors(worlds.getFacts())
                                     : key.listElements(worlds.getFacts(), traversal, Long.MAX_VALUE));
+                case Step.Instances(Domain domain, IntList nodes) ->
+                    instances.putIfAbsent(domain, domain.listElementsAt(nodes, worlds.getFacts()));
                 case Step.DisjunctionSplit(IntList operandIndices) -> {
                     return splitFormula(formula, operandIndices).stream()
                             .allMatch(part -> checkCase(part, worlds, falseLiterals, depth + 1));
@@ -196,17 +202,19 @@ public final class ProofChecker {
         return switch (formula) {
             case Junction junction -> junction;
             case Formula.Deferred deferred -> new Junction(true, List.of(deferred.getFormula()));
-            case Quantifier quantifier
-            when domains.containsKey(quantifier.getDomain()) ->
-                expansions.computeIfAbsent(
-                        quantifier,
-                        unused -> new Junction(
-                                quantifier.isAll(),
-                                requireNonNull(domains.get(quantifier.getDomain()))
-                                        .intStream()
-                                        .mapToObj(quantifier::createBody)
-                                        .toList()));
-            default -> new Junction(true, List.of());
+            case Quantifier quantifier ->
+                requireNonNullElse(expansions.computeIfAbsent(quantifier, this::expandQuantifier), UNKNOWN_JUNCTION);
+            case Literal unused -> UNKNOWN_JUNCTION;
         };
+    }
+
+    private @Nullable Junction expandQuantifier(Quantifier quantifier) {
+        IntList listed = domains.get(quantifier.getDomain());
+        IntList elements = quantifier.isAll() ? instances.getOrDefault(quantifier.getDomain(), listed) : listed;
+        return elements == null
+                ? null
+                : new Junction(
+                        quantifier.isAll(),
+                        elements.intStream().mapToObj(quantifier::createBody).toList());
     }
 }

@@ -14,6 +14,9 @@ public sealed interface Step {
     /** Lists the elements of {@code domain}, or of the whole grid, so that its quantifiers can be evaluated. */
     record Enumeration(Domain domain, boolean isGridWide) implements Step {}
 
+    /** Lists the elements of {@code domain} at {@code nodes}, which is enough to refute a universal quantifier. */
+    record Instances(Domain domain, IntList nodes) implements Step {}
+
     /** One case follows for each operand of a disjunction. {@code operandIndices} lead to it from the root. */
     record DisjunctionSplit(IntList operandIndices) implements Step {}
 

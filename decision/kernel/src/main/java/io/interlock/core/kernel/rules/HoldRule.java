@@ -18,7 +18,6 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
-import java.util.function.IntFunction;
 
 /**
  * A hold protects a crew. It is violated if a close joins the held section, which no modeled source reaches, to a
@@ -85,21 +84,24 @@ record HoldRule() implements Rule {
 
     /** A section is isolated if its zone has no modeled source, and no load that a switch could separate from it. */
     private static Formula reachesIsolatedHold(Frame frame, Frame zone, int node, RuleScope scope) {
-        // For placed holds, a separate term excludes the unheld loads.
-        int loads = scope.heldNode() == IdIndex.ABSENT ? HELD_LOAD : LOAD;
-        IntFunction<Formula> lacksSeparableLoad = held -> allOf(
-                frame.connects(node, held), not(zone.reachesExcept(node, loads, scope.findBoundaryLoadNodes(held))));
         if (scope.heldNode() != IdIndex.ABSENT) {
-            return allOf(lacksSeparableLoad.apply(scope.heldNode()), not(zone.reaches(node, SOURCE)));
+            return allOf(
+                    frame.connects(node, scope.heldNode()),
+                    not(zone.reachesExcept(node, LOAD, scope.findBoundaryLoadNodes(scope.heldNode()))),
+                    not(zone.reaches(node, SOURCE)));
         }
+        // No switch separates two held loads of the zone. The other loads have a term of their own.
+        Formula hasOneLoadGroup = zone.forAll(
+                node,
+                HELD_LOAD,
+                SOURCE | UNHELD_LOAD,
+                held -> anyOf(
+                        not(zone.connects(node, held)),
+                        not(zone.reachesExcept(node, HELD_LOAD, scope.findBoundaryLoadNodes(held)))));
         return allOf(
                 frame.reaches(node, HOLD),
                 not(zone.reaches(node, SOURCE | UNHELD_LOAD)),
-                anyOf(
-                        not(zone.reaches(node, LOAD)),
-                        Formula.withShortcut(
-                                frame.reaches(node, HELD_LOAD),
-                                frame.exists(node, HELD_LOAD, SOURCE | UNHELD_LOAD, lacksSeparableLoad))));
+                anyOf(not(zone.reaches(node, LOAD)), allOf(frame.reaches(node, HELD_LOAD), hasOneLoadGroup)));
     }
 
     private static Formula reachesHold(Frame frame, int node, RuleScope scope) {

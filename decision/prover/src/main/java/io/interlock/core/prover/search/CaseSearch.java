@@ -59,7 +59,8 @@ final class CaseSearch {
         if (refutation == null) {
             return requireNonNull(witness);
         }
-        List<Step> steps = new ArrayList<>(refutation.commonSteps());
+        List<Step> steps = tree.listInstances();
+        steps.addAll(refutation.commonSteps());
         steps.addAll(refutation.steps());
         return new Solution.Proof(steps);
     }

@@ -90,6 +90,14 @@ final class Exploration {
         }
     }
 
+    /** Returns whether it has reached all nodes within {@code visitLimit} expansions. */
+    boolean expandAll(long visitLimit) {
+        while (!isExhausted() && expandedCount < visitLimit) {
+            expandNode(false);
+        }
+        return isExhausted();
+    }
+
     /** Returns the edges from a start to the node with {@code endNumber}. */
     IntArrayList tracePath(int endNumber) {
         IntArrayList edges = new IntArrayList();

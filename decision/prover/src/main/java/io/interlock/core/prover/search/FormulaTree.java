@@ -2,16 +2,22 @@ package io.interlock.core.prover.search;
 
 import static java.util.Objects.requireNonNull;
 
+import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Domain;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Formula.Junction;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Formula.Quantifier;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +31,9 @@ final class FormulaTree {
     private final Node root;
 
     private final List<Node> requiredNodes = new ArrayList<>();
+    /** The held loads that worlds have reached. They are the operands of the universal quantifiers over their domain. */
+    private final Map<Domain, IntList> instances = new LinkedHashMap<>();
+
     /** Identifies the current case in the attempts that it requires. */
     private Object currentCase = new Object();
     /** The number of the current evaluation, within which a decided value stays. */
@@ -34,6 +43,13 @@ final class FormulaTree {
         this.bounds = bounds;
         this.budget = budget;
         root = new Node(formula, null);
+    }
+
+    /** Returns the steps that precede all others of a proof. */
+    List<Step> listInstances() {
+        List<Step> steps = new ArrayList<>();
+        instances.forEach((domain, nodes) -> steps.add(new Step.Instances(domain, nodes)));
+        return steps;
     }
 
     /** Starts to evaluate the case that the selected operands give. */
@@ -352,7 +368,12 @@ final class FormulaTree {
         }
 
         private Truth evaluateOperands(Bounds scope, long visitLimit) {
-            if (operands == null && !createOperands(visitLimit)) {
+            boolean hasOperands = formula instanceof Quantifier quantifier
+                            && isAll
+                            && quantifier.getDomain().feature() == Feature.HELD_LOAD
+                    ? addInstance(quantifier, scope, visitLimit)
+                    : operands != null || createOperands(visitLimit);
+            if (!hasOperands) {
                 return Truth.UNCERTAIN;
             }
             Truth result = Truth.of(isAll);
@@ -376,6 +397,42 @@ final class FormulaTree {
                 result = operandValue == Truth.UNCERTAIN ? operandValue : result;
             }
             return result;
+        }
+
+        /**
+         * A silent area has hundreds of held loads, but any one that a world reaches decides whether all are inseparable. Adds
+         * that operand, or returns false if the search for it needs more than {@code visitLimit} nodes.
+         */
+        private boolean addInstance(Quantifier quantifier, Bounds scope, long visitLimit) {
+            operands = operands == null ? new ArrayList<>() : operands;
+            if (!scope.isExact()) {
+                return true;
+            }
+            Domain domain = quantifier.getDomain();
+            Atom atom = new Atom(domain.frame(), domain.start(), domain.feature(), IdIndex.ABSENT, null);
+            SearchGraph graph = scope.getCache().getGraph(domain.frame(), Truth.TRUE);
+            Exploration zone = graph.getExploration(domain.start());
+            if (!zone.expandAll(visitLimit)) {
+                return false;
+            }
+            // The nearest load often just satisfies a literal, and has many alternatives. A far one lies on a required
+            // path.
+            int number = zone.getSize() - 1;
+            while (number >= 0 && !graph.isTarget(atom, zone.getNode(number))) {
+                number--;
+            }
+            if (number >= 0) {
+                int element = zone.getNode(number);
+                IntList nodes = instances.computeIfAbsent(domain, unused -> new IntArrayList());
+                if (!nodes.contains(element)) {
+                    nodes.add(element);
+                }
+                while (operands.size() < nodes.size()) {
+                    budget.addSteps(Budget.STEPS_PER_FORMULA);
+                    operands.add(new Node(quantifier.createBody(nodes.getInt(operands.size())), this));
+                }
+            }
+            return true;
         }
 
         private boolean createOperands(long visitLimit) {

@@ -45,6 +45,7 @@ public final class ProofCodec {
     private static final int BLOCKED_PATH = 7;
     private static final int UNKNOWN_VALUES = 8;
     private static final int ATOM_SPLIT = 9;
+    private static final int INSTANCES = 10;
 
     private ProofCodec() {}
 
@@ -94,12 +95,13 @@ public final class ProofCodec {
                 case Step.Cut(Atom atom, boolean isFromTarget) ->
                     writeAtom(isFromTarget ? CUT_FROM_TARGET : CUT_FROM_START, atom);
                 case Step.Enumeration(Domain domain, boolean isGridWide) -> {
-                    writeFrame(ENUMERATION, domain.frame());
-                    writeInts(
-                            domain.start() - origin.node1(),
-                            domain.feature(),
-                            domain.barrierFeatures(),
-                            isGridWide ? 1 : 0);
+                    writeDomain(ENUMERATION, domain);
+                    writeInts(isGridWide ? 1 : 0);
+                }
+                case Step.Instances(Domain domain, IntList nodes) -> {
+                    writeDomain(INSTANCES, domain);
+                    writeInts(nodes.size());
+                    writeInts(nodes.toIntArray());
                 }
                 case Step.DisjunctionSplit(IntList indices) -> writeList(DISJUNCTION_SPLIT, indices);
                 case Step.UnknownValues(IntSet activePoints) -> writeList(UNKNOWN_VALUES, activePoints);
@@ -117,6 +119,11 @@ public final class ProofCodec {
         void writeList(int stepType, IntCollection values) {
             writeInts(stepType, values.size());
             writeInts(values.toIntArray());
+        }
+
+        void writeDomain(int stepType, Domain domain) {
+            writeFrame(stepType, domain.frame());
+            writeInts(domain.start() - origin.node1(), domain.feature(), domain.barrierFeatures());
         }
 
         void writeAtom(int stepType, Atom atom) {
@@ -163,8 +170,8 @@ public final class ProofCodec {
                 case CONTRADICTION -> new Step.Contradiction();
                 case PATH -> readPath(readAtom());
                 case CUT_FROM_START, CUT_FROM_TARGET -> new Step.Cut(readAtom(), type == CUT_FROM_TARGET);
-                case ENUMERATION ->
-                    new Step.Enumeration(new Domain(readFrame(), readNode(), readInt(), readInt()), readInt() != 0);
+                case ENUMERATION -> new Step.Enumeration(readDomain(), readInt() != 0);
+                case INSTANCES -> new Step.Instances(readDomain(), readList());
                 case DISJUNCTION_SPLIT -> new Step.DisjunctionSplit(readList());
                 case UNKNOWN_VALUES -> new Step.UnknownValues(new IntOpenHashSet(readList()));
                 case BLOCKED_PATH -> new Step.BlockedPath(new Step.Cut(readAtom(), readInt() != 0));
@@ -183,6 +190,10 @@ public final class ProofCodec {
                 node = adjacency.getTarget(edge);
             }
             return new Step.Path(atom, edges);
+        }
+
+        Domain readDomain() {
+            return new Domain(readFrame(), readNode(), readInt(), readInt());
         }
 
         Atom readAtom() {

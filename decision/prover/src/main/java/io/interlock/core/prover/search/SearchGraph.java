@@ -83,9 +83,7 @@ public final class SearchGraph {
     /** Returns all nodes that {@code start} reaches, in a list that must not be changed. */
     public IntList listComponent(int start) {
         Exploration exploration = getExploration(start);
-        while (!exploration.isExhausted()) {
-            exploration.expandNode(false);
-        }
+        exploration.expandAll(Long.MAX_VALUE);
         return exploration.listNodes();
     }
 
