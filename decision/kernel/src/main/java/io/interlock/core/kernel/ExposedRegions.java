@@ -74,7 +74,9 @@ record ExposedRegions(SwitchMovement movement, Facts facts, ClaimChecker checker
         int near = isFirst ? movement.node1() : movement.node2();
         int far = isFirst ? movement.node2() : movement.node1();
         Frame open = Frame.CONDUCTING.withView(exposure.view()).withPosition(movement.device(), false);
-        for (int limit : new int[] {SHORT_STEP_LIMIT, LONG_STEP_LIMIT}) {
+        // A small network needs no lemma, but only there can a test compare it with an exhaustive oracle.
+        int shortLimit = Math.min(SHORT_STEP_LIMIT, facts.getModel().getNodes().size() / 8);
+        for (int limit : new int[] {shortLimit, LONG_STEP_LIMIT}) {
             IntList side = checker.traversal()
                     .listRegion(facts, open, near, new Barrier(exposure.lacking(), IntSet.of(far)), limit);
             if (side == null && exposure.extent() == Extent.BOTH_SIDES) {
@@ -83,8 +85,7 @@ record ExposedRegions(SwitchMovement movement, Facts facts, ClaimChecker checker
             if (side != null) {
                 nodes.addAll(side);
                 return true;
-            } else if (limit == SHORT_STEP_LIMIT
-                    && checker.isLemmaProven(defineSides(exposure, open, near, far), facts)) {
+            } else if (limit == shortLimit && checker.isLemmaProven(defineSides(exposure, open, near, far), facts)) {
                 return true;
             }
         }
@@ -93,13 +94,11 @@ record ExposedRegions(SwitchMovement movement, Facts facts, ClaimChecker checker
 
     /** Returns what {@code exposure} says about the two sides alone. */
     private static Formula defineSides(Exposure exposure, Frame open, int near, int far) {
-        Frame certain = open.withMode(Mode.CERTAIN);
-        Frame possible = open.withMode(Mode.POSSIBLE);
-        Frame lacking = exposure.extent() == Extent.ISLAND ? possible : certain;
-        Formula nearSide =
-                exposure.lacking() == NONE ? Formula.of(true) : not(lacking.reaches(near, exposure.lacking()));
-        Formula farSide =
-                exposure.supplied() == NONE ? possible.connects(near, far) : possible.reaches(far, exposure.supplied());
-        return far == IdIndex.ABSENT ? nearSide : allOf(nearSide, farSide, not(certain.connects(near, far)));
+
+        Formula nearSide = exposure.lacking() == NONE ? Formula.of(true) : not(open.reaches(near, exposure.lacking()));
+        Formula farSide = exposure.supplied() == NONE
+                ? open.withMode(Mode.POSSIBLE).connects(near, far)
+                : open.reaches(far, exposure.supplied());
+        return far == IdIndex.ABSENT ? nearSide : allOf(nearSide, farSide, not(open.connects(near, far)));
     }
 }

@@ -36,8 +36,7 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
         TERMINAL,
         /** Each side has a terminal of the permit. */
         BOTH_SIDES,
-        /** It has a terminal of the permit, and not even a possible path to {@code lacking}. */
-        ISLAND,
+
         /** It has a terminal of the permit, or else a traveling disconnector whose side without a source has one. */
         TRAVELING,
         /** It has a node that a terminal of the permit reaches without passing a breaker. */
@@ -50,9 +49,9 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
 
     /** Returns all ways in which a close can make a positive literal of the formula true, or null if they are not known. */
     static @Nullable List<Exposure> listForClose(Category category) {
-        // Retained readings have fewer possible paths than the current ones.
+
         View view = category.rule() == ReasonCode.EARTH_NOT_ISOLATED ? ISOLATION : CONDUCTING;
-        Exposure island = new Exposure(view, SOURCE, EARTH, category.isRetained() ? Extent.TERMINAL : Extent.ISLAND);
+        Exposure island = new Exposure(view, SOURCE, EARTH);
         Exposure earth = new Exposure(view, LIVE_SENSOR, EARTH);
         Exposure voltage = new Exposure(CONDUCTING, VOLTAGE, VOLTAGE);
         Extent loaded = category.isAdjacent() ? Extent.BAY : Extent.TRAVELING;
@@ -74,10 +73,10 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
                         new Exposure(CONDUCTING, SOURCE | LOAD | BRANCH, BRANCH));
             case DISCONNECTOR_IN_TRAVEL ->
                 List.of(
-                        new Exposure(CONDUCTING, VOLTAGE, INFEED | element, loaded),
+                        new Exposure(CONDUCTING, VOLTAGE, VOLTAGE | element, loaded),
                         new Exposure(CONDUCTING, SOURCE, SOURCE, loaded),
                         new Exposure(CONDUCTING, SOURCE | LOAD, element),
-                        new Exposure(CONDUCTING, INFEED, INFEED),
+                        new Exposure(CONDUCTING, INFEED, INFEED, loaded),
                         new Exposure(WITHOUT_BREAKERS, NONE, element));
             case TAGGED -> List.of(new Exposure(CONDUCTING, SOURCE, EARTH | HOLD));
             default -> null;
