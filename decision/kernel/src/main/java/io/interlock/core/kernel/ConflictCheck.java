@@ -22,6 +22,7 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,7 +58,9 @@ final class ConflictCheck {
         List<Claim> conflicts = new ArrayList<>();
         for (Obligation obligation : listCandidates()) {
             Claim conflict = findConflict(obligation);
-            if (conflict != null) {
+            if (conflict != null
+                    && (getCondition(obligation.category) != Condition.REMOVES_BYPASS_OR_SUPPLY
+                            || isExposed(obligation))) {
                 conflicts.add(conflict);
                 if (!conflict.isPreemptedBy(movement) && checker.prover().endsSearch(conflict)) {
                     break;
@@ -105,20 +108,37 @@ final class ConflictCheck {
                 || (getCondition(category) != Condition.VIOLATES_STATE_RULE && !countsConflict(category))) {
             return;
         }
-        ExposedRegions finder = new ExposedRegions(movement, rules.facts(), checker);
-        List<Exposure> exposures =
-                movement.isClose() ? Exposure.listForClose(category) : Exposure.listForOpen(category);
-        if (exposures == null
-                || exposures.stream()
-                        .anyMatch(way ->
-                                regions.computeIfAbsent(way, finder::findNodes).isEmpty())) {
+        IntList nodes = findExposedNodes(category);
+        if (nodes == null) {
             unproven.values().forEach(candidates::addAll);
-            return;
-        }
-        for (Exposure exposure : exposures) {
-            IntList nodes = requireNonNull(regions.get(exposure)).orElseThrow();
+        } else {
             nodes.forEach(node -> candidates.addAll(unproven.getOrDefault(node, Set.of())));
         }
+    }
+
+    /** Returns the nodes of which an exposed permit has one as a terminal, or null if any permit may be exposed. */
+    private @Nullable IntList findExposedNodes(Category category) {
+        List<Exposure> exposures =
+                movement.isClose() ? Exposure.listForClose(category) : Exposure.listForOpen(category);
+        if (exposures == null) {
+            return null;
+        }
+        IntList nodes = new IntArrayList();
+        for (Exposure exposure : exposures) {
+            Optional<IntList> region =
+                    regions.computeIfAbsent(exposure, new ExposedRegions(movement, rules.facts(), checker)::findNodes);
+            if (region.isEmpty()) {
+                return null;
+            }
+            nodes.addAll(region.get());
+        }
+        return nodes;
+    }
+
+    /** The regions omit gains that the table does not count. A verdict must not depend on whether a support found the permit. */
+    private boolean isExposed(Obligation obligation) {
+        IntList nodes = findExposedNodes(obligation.category);
+        return nodes == null || obligation.movement.getTerminals().intStream().anyMatch(nodes::contains);
     }
 
     /** A condition of the table counts unless it is proven false. */
