@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.explain.oracle.RandomScenario;
 import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Domain;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Frame;
@@ -92,7 +93,8 @@ class InferenceTest {
                             null),
                     true);
             List<Step> proof = List.of(new Step.Path(connection.atom(), IntList.of(edge)), new Step.Contradiction());
-            assertThat(ProofChecker.checkProof(connection.negate(), new WorldSet(new Facts(state)), proof, traversal))
+            assertThat(ProofChecker.checkProof(
+                            connection.negate(), new WorldSet(new Facts(state)), proof, traversal, Long.MAX_VALUE))
                     .isFalse();
         });
     }
@@ -106,10 +108,27 @@ class InferenceTest {
             Support.Recorder recorder = new Support.Recorder();
             List<Step> proof = List.of(new Step.Enumeration(exists.getDomain(), true), new Step.Contradiction());
             if (ProofChecker.checkProof(
-                    exists, new WorldSet(new Facts(state).withRecorder(recorder)), proof, traversal)) {
+                    exists, new WorldSet(new Facts(state).withRecorder(recorder)), proof, traversal, Long.MAX_VALUE)) {
                 assertThat(holdsIn(exists, new WorldSet(new Facts(state)))).isFalse();
                 assertThat(new Support(recorder).agreesWith(new Facts(state)))
                         .isEqualTo(feature == Feature.UNKNOWN_DISCONNECTOR);
+            }
+        });
+    }
+
+    @Test
+    void refutesOnlyAUniversalQuantifierWithSomeOfItsElements() {
+        forEachState(() -> {
+            Domain domain = new Domain(Frame.CONDUCTING, selectNode(), Feature.UNKNOWN_DISCONNECTOR, Feature.NONE);
+            IntList nodes = IntList.of(selectNode());
+            List<Step> proof = List.of(new Step.Instances(domain, nodes), new Step.Contradiction());
+            for (boolean isAll : new boolean[] {false, true}) {
+                Formula formula = new Formula.Quantifier(isAll, domain, device -> Formula.of(false));
+                assertThat(ProofChecker.checkProof(
+                                formula, new WorldSet(new Facts(state)), proof, traversal, Long.MAX_VALUE))
+                        .isEqualTo(isAll
+                                && !domain.listElementsAt(nodes, new Facts(state))
+                                        .isEmpty());
             }
         });
     }

@@ -208,7 +208,8 @@ class KernelTest {
                         formula,
                         new WorldSet(new Facts(state)),
                         List.of(new Step.DisjunctionSplit(IntList.of(1))),
-                        state.getWorkspace().traversal()))
+                        state.getWorkspace().traversal(),
+                        Long.MAX_VALUE))
                 .isFalse();
     }
 

@@ -97,6 +97,12 @@ final class ProofForger implements Prover {
                 junction.operands().forEach(operand -> addValidSteps(operand, worlds, steps));
             case Formula.Deferred deferred -> addValidSteps(deferred.getFormula(), worlds, steps);
             case Formula.Quantifier quantifier -> {
+                if (random.nextBoolean()) {
+                    int nodeCount = state.getModel().getNodes().size();
+                    steps.add(new Step.Instances(
+                            quantifier.getDomain(),
+                            IntArrayList.toList(random.ints(random.nextInt(nodeCount), 0, nodeCount))));
+                }
                 if (random.nextInt(4) > 0) {
                     steps.add(new Step.Enumeration(quantifier.getDomain(), random.nextBoolean()));
                 }

@@ -38,12 +38,16 @@ record ClaimChecker(Prover prover, Traversal traversal) {
     }
 
     private boolean checkProof(Claim claim, Facts facts, List<Step> proof) {
-        if (!proof.isEmpty()
-                && proof.getFirst() instanceof Step.Selection selection
-                && claim.kind().allowsSelection(selection)) {
-            return ProofChecker.checkProof(
-                    claim.formula(), WorldSet.ofSelection(facts, selection), proof.subList(1, proof.size()), traversal);
-        }
-        return ProofChecker.checkProof(claim.formula(), new WorldSet(facts), proof, traversal);
+        Step.Selection selection = !proof.isEmpty()
+                        && proof.getFirst() instanceof Step.Selection first
+                        && claim.kind().allowsSelection(first)
+                ? first
+                : null;
+        return ProofChecker.checkProof(
+                claim.formula(),
+                WorldSet.ofSelection(facts, selection),
+                selection == null ? proof : proof.subList(1, proof.size()),
+                traversal,
+                prover.getCheckStepLimit());
     }
 }

@@ -9,6 +9,11 @@ public interface Prover {
     /** Returns a proof of {@code claim}, or an empty list. */
     List<Step> findProof(Claim claim);
 
+    /** Returns the steps after which the check rejects the latest proof, because an outdated cut can be open to the whole grid. */
+    default long getCheckStepLimit() {
+        return Long.MAX_VALUE;
+    }
+
     /** Reports that the latest proof is invalid, and returns whether to ask for its claim again. */
     default boolean offersRetry() {
         return false;

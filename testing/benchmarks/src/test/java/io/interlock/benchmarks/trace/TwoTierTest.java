@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Replays a trace through both tiers, with a worker whose state lags, and compares with a search without tiers. */
 class TwoTierTest {
     @ParameterizedTest
-    @CsvSource({"restoration, 5", "half-silent, 500"})
+    @CsvSource({"half-silent-crowded, 5", "mostly-silent-crowded, 500"})
     void outdatedHintsNeverChangeAVerdict(String traceName, int laggingChangeCount) throws IOException {
         Trace trace = Trace.readFile(Path.of("traces", traceName + Trace.FILE_SUFFIX), null);
         TopologyState leader = Grids.createNormalState(trace.model());

@@ -54,7 +54,7 @@ public sealed interface Formula {
     /** A formula that is built on demand, because a cheaper operand before it usually decides their junction. */
     final class Deferred implements Formula {
         private final Supplier<Formula> factory;
-        /** Whether it follows from the other operands of its conjunction. */
+        /** Whether it follows from the other operands of the conjunctions that contain it. */
         public final boolean isRedundant;
 
         private volatile @Nullable Formula formula;

@@ -30,19 +30,22 @@ public final class ProofChecker {
 
     private final Traversal traversal;
     private final Iterator<Step> steps;
+    private final long endStep;
     private final Map<Domain, IntList> domains = new HashMap<>();
     private final Map<Domain, IntList> instances = new HashMap<>();
     private final Map<Quantifier, Junction> expansions = new HashMap<>();
 
-    private ProofChecker(Traversal traversal, List<Step> proof) {
+    private ProofChecker(Traversal traversal, List<Step> proof, long stepLimit) {
         this.traversal = traversal;
+        endStep = traversal.getMeter().getStepCount() + Math.min(stepLimit, Integer.MAX_VALUE);
         steps = proof.iterator();
     }
 
-    /** Returns true only if {@code formula} is false in all {@code worlds}. */
-    public static boolean checkProof(Formula formula, WorldSet worlds, List<Step> proof, Traversal traversal) {
+    /** Returns true only if {@code formula} is false in all {@code worlds}. After {@code stepLimit} steps, it searches no further region. */
+    public static boolean checkProof(
+            Formula formula, WorldSet worlds, List<Step> proof, Traversal traversal, long stepLimit) {
         try {
-            return new ProofChecker(traversal, proof).checkCase(formula, worlds, new HashSet<>(), 0);
+            return new ProofChecker(traversal, proof, stepLimit).checkCase(formula, worlds, new HashSet<>(), 0);
         } catch (IndexOutOfBoundsException e) {
             // A step names a node, point or operand that does not exist.
             return false;
@@ -56,14 +59,14 @@ public final class ProofChecker {
                 case Step.Path(Atom atom, IntList edges)
                 when checkPath(worlds, atom, edges) -> falseLiterals.add(new Literal(atom, false));
                 case Step.Cut cut
-                when checkCut(worlds, List.of(), cut, traversal, Long.MAX_VALUE) ->
+                when checkCut(worlds, List.of(), cut, traversal, getRemainingSteps()) ->
                     falseLiterals.add(new Literal(cut.atom(), true));
                 case Step.Enumeration(Domain domain, boolean isGridWide) ->
                     domains.computeIfAbsent(
                             domain,
                             key -> isGridWide && key.feature() == TRAVELING_DISCONNECTOR
                                     ? key.listAllTravelingDisconnectors(worlds.getFacts())
-                                    : key.listElements(worlds.getFacts(), traversal, Long.MAX_VALUE));
+                                    : key.listElements(worlds.getFacts(), traversal, getRemainingSteps()));
                 case Step.Instances(Domain domain, IntList nodes) ->
                     instances.putIfAbsent(domain, domain.listElementsAt(nodes, worlds.getFacts()));
                 case Step.DisjunctionSplit(IntList operandIndices) -> {
@@ -92,7 +95,7 @@ public final class ProofChecker {
                     return required.stream()
                                     .anyMatch(literal -> literal.isPositive()
                                             && literal.atom().impliesAtom(cut.atom(), worlds))
-                            && checkCut(worlds, required, cut, traversal, Long.MAX_VALUE);
+                            && checkCut(worlds, required, cut, traversal, getRemainingSteps());
                 }
                 default -> {
                     return false;
@@ -100,6 +103,10 @@ public final class ProofChecker {
             }
         }
         return false;
+    }
+
+    private long getRemainingSteps() {
+        return endStep - traversal.getMeter().getStepCount();
     }
 
     private boolean checkPath(WorldSet worlds, Atom atom, IntList edges) {

@@ -51,7 +51,7 @@ public final class WorldSet {
         return new WorldSet(facts, extended, selection);
     }
 
-    public static WorldSet ofSelection(Facts facts, Step.Selection selection) {
+    public static WorldSet ofSelection(Facts facts, Step.@Nullable Selection selection) {
         return new WorldSet(facts, Int2ObjectMaps.emptyMap(), selection);
     }
 

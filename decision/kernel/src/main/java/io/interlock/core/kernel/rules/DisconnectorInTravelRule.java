@@ -82,7 +82,10 @@ public record DisconnectorInTravelRule() implements Rule {
         /** Follows from {@link #startsThrough} for every disconnector, since the certain graph has none that is unknown. */
         Formula feedsSide(Frame before) {
             Frame certain = before.withMode(Mode.CERTAIN);
-            return allOf(not(certain.reaches(fed, lacking)), before.reaches(feeding, lacking | VOLTAGE));
+            return allOf(
+                    not(certain.reaches(fed, lacking)),
+                    before.reaches(feeding, lacking | VOLTAGE),
+                    not(certain.connects(fed, feeding)));
         }
 
         /**

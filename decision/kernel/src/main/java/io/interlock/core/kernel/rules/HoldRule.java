@@ -90,14 +90,16 @@ record HoldRule() implements Rule {
                     not(zone.reachesExcept(node, LOAD, scope.findBoundaryLoadNodes(scope.heldNode()))),
                     not(zone.reaches(node, SOURCE)));
         }
-        // No switch separates two held loads of the zone. The other loads have a term of their own.
+        // No switch separates two held loads of the zone. The shortcut needs the path to one that is required below.
         Formula hasOneLoadGroup = zone.forAll(
                 node,
                 HELD_LOAD,
                 SOURCE | UNHELD_LOAD,
                 held -> anyOf(
                         not(zone.connects(node, held)),
-                        not(zone.reachesExcept(node, HELD_LOAD, scope.findBoundaryLoadNodes(held)))));
+                        Formula.withShortcut(
+                                frame.connects(node, held),
+                                not(zone.reachesExcept(node, HELD_LOAD, scope.findBoundaryLoadNodes(held))))));
         return allOf(
                 frame.reaches(node, HOLD),
                 not(zone.reaches(node, SOURCE | UNHELD_LOAD)),

@@ -144,16 +144,19 @@ final class Bounds {
         budget.requireSteps();
         attempt.limit = visitLimit;
         return region.isComplete() && region.getVisitCount() <= visitLimit
-                ? completeDomain(attempt, new Step.Enumeration(domain, false), listElements(domain, region))
+                ? completeDomain(attempt, new Step.Enumeration(domain, false), listElements(domain, region, budget))
                 : attempt;
     }
 
     /** The operands of a quantifier are numbered in the kernel's order, so a domain that has any is listed by its code. */
-    private IntList listElements(Domain domain, RegionSearch region) {
+    private IntList listElements(Domain domain, RegionSearch region, Budget budget) {
         SearchGraph graph = getDomainCache().getGraph(domain.frame(), Truth.TRUE);
         Atom atom = new Atom(domain.frame(), domain.start(), domain.feature(), IdIndex.ABSENT, null);
         for (int index = 0; index < region.getAcceptedCount(); index++) {
             if (graph.isTarget(atom, region.getAcceptedNode(index))) {
+                if (region.getVisitCount() > budget.requireSteps()) {
+                    throw new Budget.ExhaustedException();
+                }
                 return requireNonNull(
                         domain.listElements(cache.worlds.getFacts(), cache.workspace.traversal(), Long.MAX_VALUE));
             }

@@ -368,12 +368,13 @@ final class FormulaTree {
         }
 
         private Truth evaluateOperands(Bounds scope, long visitLimit) {
-            boolean hasOperands = formula instanceof Quantifier quantifier
-                            && isAll
-                            && quantifier.getDomain().feature() == Feature.HELD_LOAD
-                    ? addInstance(quantifier, scope, visitLimit)
-                    : operands != null || createOperands(visitLimit);
-            if (!hasOperands) {
+            if (formula instanceof Quantifier quantifier
+                    && isAll
+                    && quantifier.getDomain().feature() == Feature.HELD_LOAD) {
+                if (!addInstance(quantifier, scope, visitLimit)) {
+                    return Truth.UNCERTAIN;
+                }
+            } else if (operands == null && !createOperands(visitLimit)) {
                 return Truth.UNCERTAIN;
             }
             Truth result = Truth.of(isAll);

@@ -69,7 +69,7 @@ final class HintedSolver implements FormulaSolver {
         return switch (hint.solution()) {
             case Solution.Undecided undecided -> hint.stepLimit() >= budget.getStepLimit() / 4 ? undecided : null;
             case Solution.Proof(List<Step> steps) ->
-                ProofChecker.checkProof(formula, bounds.getWorlds(), steps, workspace.traversal())
+                ProofChecker.checkProof(formula, bounds.getWorlds(), steps, workspace.traversal(), Long.MAX_VALUE)
                         ? hint.solution()
                         : null;
             case Solution.Witness witness -> {

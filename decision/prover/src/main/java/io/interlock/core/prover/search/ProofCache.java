@@ -24,27 +24,35 @@ public final class ProofCache {
     /** The proof steps that one command may keep. */
     private static final int MAX_STEP_COUNT = 1_024;
 
+    /** A search can reuse the regions of an earlier one, so its own work does not bound that of the check. */
+    private static final int MIN_CHECK_STEPS = 128;
+
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(ENTRY_COUNT);
+
+    /** If the check of {@code steps} needs more than {@code stepLimit}, a new search probably costs less. */
+    private record CachedProof(List<Step> steps, long stepLimit) {
+        static final CachedProof NONE = new CachedProof(List.of(), Long.MAX_VALUE);
+    }
 
     private static final class Entry {
         final Command command;
-        private final Long2ObjectOpenHashMap<List<Step>> proofs = new Long2ObjectOpenHashMap<>(6);
+        private final Long2ObjectOpenHashMap<CachedProof> proofs = new Long2ObjectOpenHashMap<>(6);
         private int stepCount;
 
         Entry(Command command) {
             this.command = command;
         }
 
-        synchronized List<Step> getProof(long key) {
-            return proofs.getOrDefault(key, List.of());
+        synchronized CachedProof getProof(long key) {
+            return proofs.getOrDefault(key, CachedProof.NONE);
         }
 
-        synchronized void putProof(long key, List<Step> proof) {
-            stepCount += proof.size() - getProof(key).size();
+        synchronized void putProof(long key, CachedProof proof) {
+            stepCount += proof.steps().size() - getProof(key).steps().size();
             if (stepCount > MAX_STEP_COUNT) {
                 proofs.clear();
                 stepCount = 0;
-            } else if (proof.isEmpty()) {
+            } else if (proof.steps().isEmpty()) {
                 proofs.remove(key);
             } else {
                 proofs.put(key, proof);
@@ -68,7 +76,7 @@ public final class ProofCache {
         private final ProofSearch search;
         private final LongSet usedKeys = new LongOpenHashSet();
         private long key;
-        private boolean isCached;
+        private CachedProof offered = CachedProof.NONE;
         private boolean isRetry;
 
         CachingProver(Entry entry, ProofSearch search) {
@@ -78,7 +86,7 @@ public final class ProofCache {
 
         @Override
         public List<Step> findProof(Claim claim) {
-            isCached = false;
+            offered = CachedProof.NONE;
             // The renewal of a permit's support does not belong to this command.
             if (claim.kind() == Claim.Kind.PERMIT_PASSES) {
                 return search.findProof(claim);
@@ -88,22 +96,28 @@ public final class ProofCache {
                 while (!usedKeys.add(key)) {
                     key++;
                 }
-                List<Step> proof = entry.getProof(key);
-                if (!proof.isEmpty()) {
-                    isCached = true;
-                    search.putSolution(claim, new Solution.Proof(proof));
-                    return proof;
+                offered = entry.getProof(key);
+                if (!offered.steps().isEmpty()) {
+                    search.putSolution(claim, new Solution.Proof(offered.steps()));
+                    return offered.steps();
                 }
             }
             isRetry = false;
+            long firstStep = search.getStepCount();
             List<Step> proof = search.findProof(claim);
-            entry.putProof(key, proof);
+            long visitCount = Workspace.VISITS_PER_STEP * (search.getStepCount() - firstStep);
+            entry.putProof(key, new CachedProof(proof, MIN_CHECK_STEPS + visitCount));
             return proof;
         }
 
         @Override
+        public long getCheckStepLimit() {
+            return offered.stepLimit();
+        }
+
+        @Override
         public boolean offersRetry() {
-            isRetry = isCached;
+            isRetry = !offered.steps().isEmpty();
             return isRetry;
         }
 

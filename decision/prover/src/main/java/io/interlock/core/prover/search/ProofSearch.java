@@ -89,6 +89,10 @@ public final class ProofSearch implements Prover {
         return solution instanceof Solution.Proof(List<Step> steps) ? steps : List.of();
     }
 
+    long getStepCount() {
+        return workspace.getStepCount();
+    }
+
     void putSolution(Claim claim, Solution solution) {
         solutions.put(claim, solution);
         if (claim.kind() == Claim.Kind.COMMAND_PASSES) {
