@@ -12,6 +12,7 @@ import io.interlock.transport.NettyNetwork;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,22 @@ import org.jspecify.annotations.Nullable;
  * @param content the gateways' {@code iec104} object as the user wrote it
  */
 public record ExternalStations(ObjectNode content, PointList pointList) {
-    /** Reads and validates {@code file} and its point list. */
-    static ExternalStations readFile(Path file, ModelDefinition model) {
+    /**
+     * Reads and validates {@code file} and its point list.
+     *
+     * @param impliesSingleConnection whether an option gives every station a proxy or shadow mode
+     */
+    static ExternalStations readFile(Path file, ModelDefinition model, boolean impliesSingleConnection) {
         var configuration = Json.read(file, Iec104Configuration.class);
+        if (impliesSingleConnection) {
+            configuration = new Iec104Configuration(
+                    configuration.pointList(),
+                    configuration.stations().stream()
+                            .map(station -> station.withSettings(Map.of("singleActiveConnection", true)))
+                            .toList(),
+                    configuration.link(),
+                    configuration.proxy());
+        }
         List<ConfiguredStation> stations =
                 configuration.loadOutstations(NettyNetwork.createPlain()::resolveAddress).stream()
                         .flatMap(outstation -> outstation.stations().stream())

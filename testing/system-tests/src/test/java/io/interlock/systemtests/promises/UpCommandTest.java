@@ -129,6 +129,27 @@ class UpCommandTest {
     }
 
     @Test
+    void proxiesASharedOutstationOfWhichOneStationHasShadow() throws IOException {
+        Files.writeString(directory.resolve("points.csv"), """
+                station,point,type,common_address,address
+                A,A.Q8,double,1,1
+                B,B.Q9,double,2,1
+                """);
+        try (ServerSocket outstation = new ServerSocket(0, 2, InetAddress.getLoopbackAddress())) {
+            Path file = Files.writeString(directory.resolve("iec104.json"), """
+                    {"pointList": "points.csv", "stations": [
+                      {"station": "A", "address": "127.0.0.1:%1$d", "plaintext": true, "shadow": true},
+                      {"station": "B", "address": "127.0.0.1:%1$d", "plaintext": true}]}
+                    """.formatted(outstation.getLocalPort()));
+
+            startCluster("--iec104-config", file, "--scada-proxy");
+
+            assertThat(clusterFile.path("shadowStations")).map(JsonNode::asText).containsExactly("A");
+            assertThat(clusterFile.at("/gateways/0/proxyAddresses").fieldNames()).toIterable().containsExactlyInAnyOrder("A", "B");
+        }
+    }
+
+    @Test
     void namesBadInputAndCreatesNothing() throws IOException {
         Path rulesFile =
                 Files.writeString(directory.resolve("rules.json"), "{\"modes\": {\"LOAD_INTERUPTION\": \"LOCKED\"}}");
