@@ -43,13 +43,12 @@ public final class LocalCluster implements AutoCloseable {
         directory = new DeploymentDirectory(options.directory);
         ModelDefinition model = ModelFiles.read(options.modelFile);
         boolean hasShadowOrProxy = options.isShadow || options.hasScadaProxy;
-        if (hasShadowOrProxy
-                && options.iec104File == null
-                && options.iec104StationCount == 0) {
+        if (hasShadowOrProxy && options.iec104File == null && options.iec104StationCount == 0) {
             throw new InvalidInputException("--scada-proxy and --shadow need --iec104-config or --iec104-stations");
         }
-        ExternalStations external =
-                options.iec104File == null ? null : ExternalStations.readFile(options.iec104File, model, hasShadowOrProxy);
+        ExternalStations external = options.iec104File == null
+                ? null
+                : ExternalStations.readFile(options.iec104File, model, hasShadowOrProxy);
         iec104 = new Iec104Options(
                 external,
                 station -> external == null || external.findStation(station) != null,

@@ -145,7 +145,9 @@ class UpCommandTest {
             startCluster("--iec104-config", file, "--scada-proxy");
 
             assertThat(clusterFile.path("shadowStations")).map(JsonNode::asText).containsExactly("A");
-            assertThat(clusterFile.at("/gateways/0/proxyAddresses").fieldNames()).toIterable().containsExactlyInAnyOrder("A", "B");
+            assertThat(clusterFile.at("/gateways/0/proxyAddresses").fieldNames())
+                    .toIterable()
+                    .containsExactlyInAnyOrder("A", "B");
         }
     }
 
