@@ -35,6 +35,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -135,6 +136,51 @@ class KernelComponentTest {
         state.getRetainedReadings().recordReport(device, Reading.OPEN);
 
         assertThat(state.getChangeCount()).isEqualTo(changeCount + 2);
+    }
+
+    @Test
+    void replacesOnlyAnUnknownReadingWithARetainedOne() {
+        Facts retained = facts.withRetainedReadings(createPermit(close));
+        scenario.setReading("Q", Reading.STALE);
+
+        assertThat(retained.getStatus(device)).isEqualTo(Status.ACTIVE);
+        assertThat(retained.withStatus(device, 0).getStatus(device)).isZero();
+    }
+
+    @Test
+    void assumesOnlyAnUnknownPointWithoutAPermitToBeActive() {
+        Facts substituted = facts.withSubstitution(Facts.Substitution.UNKNOWN_POINTS_ACTIVE);
+
+        for (int status : new int[] {Status.UNKNOWN, Status.UNKNOWN | Status.IN_TRAVEL}) {
+            assertThat(substituted.withStatus(device, status).getStatus(device)).isEqualTo(Status.ACTIVE);
+        }
+        for (int status : new int[] {0, Status.CLOSE_PERMIT, Status.UNKNOWN | Status.OPEN_PERMIT}) {
+            assertThat(substituted.withStatus(device, status).getStatus(device)).isEqualTo(status);
+        }
+    }
+
+    @Test
+    void sharesSupportsOnlyWithAKernelOfTheSameModel() {
+        Kernel kernel = new Kernel(state);
+        GridModel otherModel = new TestNetworkBuilder().addSensor("V", "a").buildModel();
+
+        assertThat(kernel).extracting("cache").satisfies(cache -> {
+            assertThat(kernel.copyFor(new NetworkState(model)))
+                    .extracting("cache")
+                    .isSameAs(cache);
+            assertThat(kernel.copyFor(new NetworkState(otherModel)))
+                    .extracting("cache")
+                    .isNotSameAs(cache);
+        });
+    }
+
+    @Test
+    void copiesTheSensorsThatAreOutOfService() {
+        TopologyState original =
+                new TopologyState(new TestNetworkBuilder().addSensor("V", "a").buildModel());
+        original.setOutOfService(0, true);
+
+        assertThat(original.copy().getOutOfServiceSensors()).containsExactly(0);
     }
 
     @Test
