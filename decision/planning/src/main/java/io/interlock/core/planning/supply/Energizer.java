@@ -117,11 +117,10 @@ final class Energizer {
         if (study.isEnergized(hop.toNode())) {
             return true;
         }
-        // The disconnectors up to the next breaker close while they are dead. One that may bring voltage waits its
-        // turn.
+        // The disconnectors up to the next open breaker close while dead. One that may bring voltage waits its turn.
         boolean isPrepared = sectionalizer.separateArea(hop.toNode())
                 && laterHops.stream()
-                        .takeWhile(later -> graph.isDisconnector(later.device()) && !mayHaveVoltage(later.toNode()))
+                        .takeWhile(later -> (graph.isDisconnector(later.device()) || graph.isClosed(later.device())) && !mayHaveVoltage(later.toNode()))
                         .allMatch(later -> graph.isClosed(later.device())
                                 || (sectionalizer.separateArea(later.toNode()) && closeSwitch(later)))
                 && relieveUnknownSwitches(hop.toNode());

@@ -29,6 +29,10 @@ final class UnknownSwitchRelief {
     }
 
     void relieveSwitch(int device) {
+        // The bypass of an unloaded switch would close the very breaker that keeps the load off it.
+        if (graph.getTerminals(device).anyMatch(terminal -> isSpareBay(collectBay(device, terminal, other -> true)))) {
+            return;
+        }
         if (!plan.trySequence(() -> closeBypass(device)) && graph.isDisconnector(device)) {
             graph.getTerminals(device)
                     .filter(blockers::isUsableDeadNode)
@@ -38,10 +42,8 @@ final class UnknownSwitchRelief {
 
     /** Opens the nearest operable switches behind {@code terminal}: the breakers among them, if there are any. */
     private void openSeriesSwitches(int device, int terminal) {
-        IntSet bay = graph.collectSwitchgear(
-                terminal, other -> other != device && graph.mayConduct(other) && !blockers.canOpen(other));
-        if (bay.intStream()
-                .noneMatch(node -> isNeeded.test(node) || graph.isJunction(node) || graph.isCircuitTerminal(node))) {
+        IntSet bay = collectBay(device, terminal, other -> !blockers.canOpen(other));
+        if (isSpareBay(bay)) {
             boolean hasBreaker = graph.getBoundary(bay).anyMatch(graph::isLoadBreaking);
             plan.moveDevices(
                     graph.getBoundary(bay)
@@ -49,6 +51,16 @@ final class UnknownSwitchRelief {
                             .filter(other -> graph.isLoadBreaking(other) == hasBreaker),
                     Action.OPEN);
         }
+    }
+
+    private IntSet collectBay(int device, int terminal, IntPredicate isPassable) {
+        return graph.collectSwitchgear(
+                terminal, other -> other != device && graph.mayConduct(other) && isPassable.test(other));
+    }
+
+    private boolean isSpareBay(IntSet bay) {
+        return bay.intStream()
+                .noneMatch(node -> isNeeded.test(node) || graph.isJunction(node) || graph.isCircuitTerminal(node));
     }
 
     private boolean closeBypass(int device) {
