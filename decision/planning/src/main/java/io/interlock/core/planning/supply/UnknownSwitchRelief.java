@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /**
  * Keeps load off the switches with an unknown position in a dead area before it is energized. Each gets a bypass, such as
- * the coupler, or else the breaker of its bay opens.
+ * the coupler, or else the breaker of its bay opens. An unknown breaker between two routes is isolated instead.
  */
 final class UnknownSwitchRelief {
     private final PlanBuilder plan;
@@ -33,18 +33,26 @@ final class UnknownSwitchRelief {
         if (graph.getTerminals(device).anyMatch(terminal -> isSpareBay(collectBay(device, terminal, other -> true)))) {
             return;
         }
-        if (!plan.trySequence(() -> closeBypass(device)) && graph.isDisconnector(device)) {
+        if (!plan.trySequence(() -> closeBypass(device)) && (graph.isDisconnector(device) || joinsRoutes(device))) {
             graph.getTerminals(device)
                     .filter(blockers::isUsableDeadNode)
                     .forEach(terminal -> openSeriesSwitches(device, terminal));
         }
     }
 
+    /** Voltage that may pass such a breaker would keep the route behind it from being closed without synchronizing. */
+    private boolean joinsRoutes(int breaker) {
+        return graph.getTerminals(breaker)
+                .allMatch(terminal -> blockers.isUsableDeadNode(terminal)
+                        && graph.searchRegion(
+                                IntStream.of(terminal), other -> other != breaker && graph.mayConduct(other), isNeeded));
+    }
+
     /** Opens the nearest operable switches behind {@code terminal}: the breakers among them, if there are any. */
     private void openSeriesSwitches(int device, int terminal) {
         IntSet bay = collectBay(device, terminal, other -> !blockers.canOpen(other));
         if (isSpareBay(bay)) {
-            boolean hasBreaker = graph.getBoundary(bay).anyMatch(graph::isLoadBreaking);
+            boolean hasBreaker = graph.getBoundary(bay).anyMatch(other -> other != device && graph.isLoadBreaking(other));
             plan.moveDevices(
                     graph.getBoundary(bay)
                             .filter(blockers::canOpen)

@@ -173,6 +173,44 @@ class SupplyPlannerTest {
         assertThat(listDevices(plan)).containsExactly("L2", "T2", "T0");
     }
 
+    /** The coupler C0 is in travel, so the line must reach bus2 through its second selector, behind its closed breaker. */
+    @Test
+    void closesASelectorBehindAClosedBreakerWhileItIsDead() {
+        SimulatedGrid station = new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addBreaker("G0", "g", "line", CLOSED)
+                .addBreaker("L0", "line", "bay", CLOSED)
+                .addDisconnector("L1", "bay", "bus1", CLOSED)
+                .addDisconnector("L2", "bay", "bus2", OPEN)
+                .addBreaker("C0", "bus1", "bus2", CLOSED)
+                .addLoad("D", "bus2")
+                .addLoad("E", "g")
+                .addSensor("V", "bus2")
+                .buildDefinition());
+
+        assertThat(restoreWithUnknownSwitch(station, "G0", "C0")).containsExactly("L2", "G0");
+    }
+
+    /** If U0 is closed, G0 energizes the load, and T0 could then not close without synchronizing. */
+    @Test
+    void isolatesAnUnknownBreakerThatIsParallelToTheRoute() {
+        SimulatedGrid station = new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addBreaker("G0", "g", "bus", CLOSED)
+                .addDisconnector("U1", "bus", "bay", CLOSED)
+                .addBreaker("U0", "bay", "u", CLOSED)
+                .addLine("U", "u", "load")
+                .addBreaker("T0", "bus", "t", OPEN)
+                .addLine("T", "t", "load")
+                .addLoad("D", "load")
+                .addLoad("E", "g")
+                .addSensor("V", "load")
+                .buildDefinition());
+        station.releaseSwitches(List.of("T0"));
+
+        assertThat(restoreWithUnknownSwitch(station, "G0", "U0")).containsExactly("U1", "G0", "T0");
+    }
+
     @Test
     void limitsAPlanToALoadOrAStation() {
         tripAndRelease("B0", "B1", "B2", "C0");
@@ -206,11 +244,27 @@ class SupplyPlannerTest {
     @Test
     void ordersOpeningsThatCouldTogetherSeparateAHoldFromItsEarth() {
         // In this storm, two stations open breakers of one held area behind silent stations. Running a plan asserts
-        // that
-        // no step is refused.
+        // that no step is refused.
         RestorationTrial trial = new RestorationTrial(GridGenerator.generate(420, 7), 24);
 
         assertThat(trial.executePlans(trial.createPlan()).missedCount()).isZero();
+    }
+
+    @Test
+    void closesNoBypassAroundAnUnloadedUnknownDisconnector() {
+        // In this storm, the bypass of S209.400.D3A.Q2 would be a whole ring, on the only route to 71 loads.
+        RestorationTrial trial = new RestorationTrial(GridGenerator.generate(420, 7), 36);
+
+        assertThat(trial.executePlans(trial.createPlan()).missedCount()).isZero();
+    }
+
+    private static List<String> restoreWithUnknownSwitch(SimulatedGrid station, String tripped, String unknown) {
+        station.tripBreakers(tripped);
+        station.releaseSwitches(List.of(tripped));
+        station.getInterlock().changePoint(unknown, PointValue.BAD_QUALITY);
+        SupplyPlan plan = SupplyPlanner.createPlan(station.getState(), new SupplyRequest(null, null));
+        OrderRunner.runOrders(station, plan, 1);
+        return listDevices(plan);
     }
 
     private static SimulatedGrid createGrid(Position normalPositionOfC0) {
