@@ -68,39 +68,6 @@ public record Alarm(
         LOW
     }
 
-    /** Creates an alarm with the components of format level 2. */
-    public Alarm(
-            String id,
-            AlarmCode code,
-            State state,
-            String station,
-            List<String> points,
-            List<String> elements,
-            String message,
-            long raisedAtWallTimeMs,
-            long networkVersion,
-            @Nullable String acknowledgedBy,
-            List<Permit.Attestation> attestations) {
-        this(
-                id,
-                code,
-                state,
-                station,
-                points,
-                elements,
-                message,
-                raisedAtWallTimeMs,
-                networkVersion,
-                acknowledgedBy,
-                attestations,
-                null,
-                null,
-                null,
-                null,
-                List.of(),
-                Map.of());
-    }
-
     /** Returns whether it is active, or has returned to normal without an acknowledgement. */
     public boolean isListed() {
         return state == State.ACTIVE

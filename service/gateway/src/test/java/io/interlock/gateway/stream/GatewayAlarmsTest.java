@@ -2,6 +2,7 @@ package io.interlock.gateway.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.protocol.gateway.GatewayToReplica;
@@ -22,7 +23,7 @@ class GatewayAlarmsTest {
             0,
             1,
             null,
-            List.of());
+            List.of(), null, null, null, null, List.of(), Map.of());
 
     private final GatewayAlarms alarms = new GatewayAlarms();
     private int clearingCount;
