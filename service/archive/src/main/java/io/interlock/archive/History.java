@@ -1,5 +1,7 @@
 package io.interlock.archive;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.interlock.archive.store.KeyValueStore;
 import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.KeyValueStore.Row;
@@ -28,6 +30,8 @@ public final class History implements AutoCloseable {
     /** The highest version that has a key. */
     public static final long MAX_VERSION = Long.MAX_VALUE / 2 - 1;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(History.class);
+
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofMinutes(15);
 
     /** A replay decodes and applies about 45 MB of entries a second. Checkpoints are offered every 12 MiB or more. */
@@ -49,6 +53,7 @@ public final class History implements AutoCloseable {
     private final NavigableMap<Long, Long> checkpointTimesByVersion = new TreeMap<>();
     private final AtomicLong bytesSinceCheckpoint = new AtomicLong();
     private int truncationCount;
+    private boolean hasReportedSizeLimit;
 
     public History(KeyValueStore store, Duration retention, long maxBytes) {
         this.store = store;
@@ -97,6 +102,14 @@ public final class History implements AutoCloseable {
         long targetBytes = maxBytes - 2 * (maxBytes / MIN_CHECKPOINTS_PER_LIMIT);
         while (checkpointTimesByVersion.size() > 1
                 && estimateBytesFrom(checkpointTimesByVersion.firstKey()) > targetBytes) {
+            if (!hasReportedSizeLimit) {
+                hasReportedSizeLimit = true;
+                LOGGER.warn(
+                        "The history has reached its size limit of {} MB, and keeps {} of {} hours. Raise historyMaxMegabytes to keep more.",
+                        maxBytes / 1_000_000,
+                        Duration.ofMillis(logTimeMs - checkpointTimesByVersion.firstEntry().getValue()).toHours(),
+                        retention.toHours());
+            }
             deleteBeforeCheckpoint(
                     Objects.requireNonNull(checkpointTimesByVersion.higherKey(checkpointTimesByVersion.firstKey())));
         }

@@ -2,6 +2,7 @@ package io.interlock.console.view;
 
 import static java.util.Objects.requireNonNullElse;
 
+import org.jspecify.annotations.Nullable;
 import io.interlock.console.diagram.Names;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.GridModel;
@@ -44,10 +45,7 @@ public final class ModelSearch {
 
     /** Returns the selected elements in model order. An id of an earlier model has none. */
     public static List<SearchHit> findElements(GridModel model, ElementIds selection) {
-        Set<String> ids = Set.copyOf(selection.ids());
-        return listElements(model, selection.kind())
-                .filter(hit -> ids.contains(hit.id()))
-                .toList();
+        return listElements(model, selection.kind(), Set.copyOf(selection.ids())).toList();
     }
 
     private static boolean containsAll(SearchHit hit, List<String> words) {
@@ -56,36 +54,38 @@ public final class ModelSearch {
     }
 
     static Stream<SearchHit> listElements(GridModel model, Set<Kind> kinds) {
-        return kinds.stream().sorted().flatMap(kind -> listElements(model, kind));
+        return kinds.stream().sorted().flatMap(kind -> listElements(model, kind, null));
     }
 
-    private static Stream<SearchHit> listElements(GridModel model, Kind kind) {
+    /** Returns the elements with {@code selectedIds}, or all if that is null. */
+    private static Stream<SearchHit> listElements(GridModel model, Kind kind, @Nullable Set<String> selectedIds) {
         IdIndex nodes = model.getNodes();
         IdIndex points = model.getPoints();
         return switch (kind) {
-            case STATION -> createHits(model, kind, model.getStations(), station -> true, station -> station);
-            case LINE -> model.getDefinition().lines().stream().map(line -> createBranchHit(model, kind, line));
-            case TRANSFORMER ->
-                model.getDefinition().transformers().stream().map(branch -> createBranchHit(model, kind, branch));
+            case STATION -> createHits(model, kind, model.getStations(), selectedIds, station -> true, station -> station);
+            case LINE, TRANSFORMER ->
+                (kind == Kind.LINE ? model.getDefinition().lines() : model.getDefinition().transformers()).stream()
+                        .filter(branch -> selectedIds == null || selectedIds.contains(branch.id()))
+                        .map(branch -> createBranchHit(model, kind, branch));
             case BUSBAR, NODE ->
                 createHits(
                         model,
                         kind,
-                        nodes,
+                        nodes, selectedIds,
                         node -> Names.isBusbarName(nodes.getName(node)) == (kind == Kind.BUSBAR),
                         model::getNodeStation);
             case SWITCH, SENSOR ->
                 createHits(
                         model,
                         kind,
-                        points,
+                        points, selectedIds,
                         point -> model.isSwitch(point) == (kind == Kind.SWITCH),
                         model::getPointStation);
             case LOAD ->
                 createHits(
                         model,
                         kind,
-                        model.getLoads(),
+                        model.getLoads(), selectedIds,
                         load -> true,
                         load -> model.getNodeStation(nodes.requireIndex(
                                 model.getDefinition().loads().get(load).node())));
@@ -93,8 +93,11 @@ public final class ModelSearch {
     }
 
     private static Stream<SearchHit> createHits(
-            GridModel model, Kind kind, IdIndex ids, IntPredicate filter, IntUnaryOperator stationGetter) {
-        return IntStream.range(0, ids.size())
+            GridModel model, Kind kind, IdIndex ids, @Nullable Set<String> selectedIds, IntPredicate filter, IntUnaryOperator stationGetter) {
+        IntStream indices = selectedIds == null
+                ? IntStream.range(0, ids.size())
+                : selectedIds.stream().mapToInt(ids::findIndex).filter(index -> index != IdIndex.ABSENT).sorted();
+        return indices
                 .filter(filter)
                 .mapToObj(index ->
                         createHit(model, kind, ids.getId(index), ids.getName(index), stationGetter.applyAsInt(index)));
