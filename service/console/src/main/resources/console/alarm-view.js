@@ -2,9 +2,11 @@
 
 import { createBadge, createElement, createLongList, createStationLink, formatTime } from "./dom.js";
 import { createLoadLinks } from "./element-names.js";
+import { createPageLink } from "./page-parts.js";
 
 const COLLAPSED_SUBJECT_COUNT = 2;
 const PRIORITIES = ["CRITICAL", "HIGH", "MEDIUM", "LOW"];
+const TAG_ALARM_CODES = ["HELD_SECTION_LIVE", "EARTHED_SECTION_LIVE", "PORTABLE_EARTH_UNSAFE"];
 
 export const ALARM_CODES = [
   "HELD_SECTION_LIVE",
@@ -55,10 +57,12 @@ export function createAlarmTime({ raisedAtWallTimeMs, firstRaisedAtWallTimeMs })
 
 export function createAlarmSubjects({ code, station, points, elements, returnedIds, circuits }) {
   const describeCircuit = (id) => (Object.hasOwn(circuits, id) ? ` (${circuits[id]})` : "");
+  const createSubject = (id) =>
+    TAG_ALARM_CODES.includes(code) ? createPageLink(`tag ${id}`, "tags", { text: id }) : id;
   return createLongList(
     [
       ...points.map((point) => [createStationLink(point, station, point), describeCircuit(point)]),
-      ...(code === "LOADS_LOST" ? createLoadLinks(elements) : elements),
+      ...(code === "LOADS_LOST" ? createLoadLinks(elements) : elements.map(createSubject)),
       ...returnedIds.map((id) => createElement("span", { class: "muted" }, `${id}${describeCircuit(id)}: returned`)),
     ],
     COLLAPSED_SUBJECT_COUNT,

@@ -93,7 +93,7 @@ const ALARM_COLUMNS = {
   State: createAlarmState,
   Station: (alarm) => alarm.station && STATION_COLUMN.Station(alarm),
   Equipment: createAlarmSubjects,
-  Message: (alarm) => createElement("p", {}, alarm.message),
+  Message: (alarm) => createElement("p", { class: "message" }, alarm.message),
   "": createAlarmActions,
 };
 

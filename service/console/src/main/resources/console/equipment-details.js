@@ -4,6 +4,7 @@ import { createActions, findAdministratorObstacle } from "./authority.js";
 import { proposeChange } from "./change-dialog.js";
 import { createBadge, createButton, createElement, createStationLink, formatConstant } from "./dom.js";
 import { isPoint, listTagsOn } from "./equipment.js";
+import { createPageLink } from "./page-parts.js";
 import { openOutagePlan, openSupplyPlan } from "./plan-links.js";
 import { getStationName } from "./station-names.js";
 import { createLastKnownValue } from "./station-status.js";
@@ -118,6 +119,8 @@ export function createTools(equipment) {
         createButton("Plan supply", () => openSupplyPlan(equipment.id)),
       ),
     createAddTagActions(equipment),
+    equipment.kind !== "SOURCE" &&
+      createElement("p", {}, createPageLink("Its journal", "journal", { device: equipment.id })),
     equipment.kind === "SENSOR" &&
       createActions(
         findAdministratorObstacle(),

@@ -45,8 +45,8 @@ export function createHeader(user) {
     /** `heartbeat` is null while there is no current data. */
     showHeartbeat(heartbeat) {
       const { id, freshStationCount, stationCount } = heartbeat?.replica ?? {};
-      status.textContent = heartbeat ? `${freshStationCount}/${stationCount} stations fresh` : "No current data";
-      status.title = heartbeat ? `Replica ${id}` : "";
+      status.textContent = heartbeat ? `${freshStationCount}/${stationCount} fresh` : "No current data";
+      status.title = heartbeat ? `Stations with fresh readings, according to replica ${id}` : "";
       status.classList.toggle("warning", !heartbeat || freshStationCount < stationCount);
       for (const link of links) {
         link.element.dataset.count = heartbeat?.[link.page.counter] ?? 0;

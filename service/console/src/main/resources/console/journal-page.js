@@ -28,7 +28,7 @@ const FILTERS = [
   },
   { name: "event", label: "Event", placeholder: "e.g. refused" },
   { name: "station", label: "Station" },
-  { name: "device", label: "Device" },
+  { name: "device", label: "Device or line" },
   { name: "user", label: "User" },
   ...TIME_FILTERS,
 ];

@@ -43,6 +43,7 @@ function createAlarmItem(alarm) {
     alarm.station && createStationLink(getStationName(alarm.station), alarm.station),
     ` ${alarm.state === "ACTIVE" ? "active" : "returned"}, `,
     alarm.acknowledgedBy ? `acknowledged by ${alarm.acknowledgedBy}` : "unacknowledged",
+    createElement("p", {}, alarm.message),
     createAlarmSubjects(alarm),
   ];
 }

@@ -15,6 +15,7 @@ import {
 import { getElementType } from "./equipment.js";
 import { attachPanel, refreshCommand, selectEquipment, updatePanel } from "./equipment-panel.js";
 import { createPageLink } from "./page-parts.js";
+import { getStationName } from "./station-names.js";
 import { createLinkProblems, SHADOW_MODE_TEXT } from "./station-status.js";
 
 const ZOOM_STEP = 1.4;
@@ -146,7 +147,8 @@ export function createStationPage({ parameters }) {
       createElement("h1", {}, geometry.name),
       createElement("span", { class: "if-current" }, createBadge(state.link.status)),
       state.shadow && createBadge("UNCHECKED"),
-      state.tags.length > 0 && createElement("a", { href: "#tags" }, `Tags: ${state.tags.length}`),
+      state.tags.length > 0 &&
+        createPageLink(`Tags: ${state.tags.length}`, "tags", { text: getStationName(state.station) }),
       createPageLink("Journal", "journal", { station }),
       createPageLink("Replay", "replay", { id: station }),
     );

@@ -1,7 +1,5 @@
 package io.interlock.archive;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.interlock.archive.store.KeyValueStore;
 import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.KeyValueStore.Row;
@@ -17,6 +15,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The committed log entries, telemetry included, with periodic checkpoints of the state. It lets the audit replay past
@@ -107,7 +107,9 @@ public final class History implements AutoCloseable {
                 LOGGER.warn(
                         "The history has reached its size limit of {} MB, and keeps {} of {} hours. Raise historyMaxMegabytes to keep more.",
                         maxBytes / 1_000_000,
-                        Duration.ofMillis(logTimeMs - checkpointTimesByVersion.firstEntry().getValue()).toHours(),
+                        Duration.ofMillis(logTimeMs
+                                        - checkpointTimesByVersion.firstEntry().getValue())
+                                .toHours(),
                         retention.toHours());
             }
             deleteBeforeCheckpoint(

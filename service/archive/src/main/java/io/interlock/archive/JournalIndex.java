@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Indexes what the indexes of decisions and switch events lack, and each backward step of the wall clock. It covers the
@@ -110,27 +111,29 @@ final class JournalIndex {
 
     /** Returns key prefixes that are followed by a version, and that together name each indexed entry with a match. */
     static List<byte[]> selectPrefixes(JournalQuery query) {
-        if (query.kinds().isEmpty() && query.device() == null && query.station() == null && query.user() == null) {
+        if (query.kinds().isEmpty() && query.devices().isEmpty() && query.station() == null && query.user() == null) {
             return List.of(Keys.ENTRY.createKey());
         }
         return Stream.of(JournalRecord.Kind.values())
                 .filter(query::includesKind)
-                .map(kind -> selectPrefix(kind, query))
+                .flatMap(kind -> query.devices().isEmpty()
+                        ? Stream.of(selectPrefix(kind, query, null))
+                        : query.devices().stream().map(device -> selectPrefix(kind, query, device)))
                 .toList();
     }
 
-    private static byte[] selectPrefix(JournalRecord.Kind kind, JournalQuery query) {
+    private static byte[] selectPrefix(JournalRecord.Kind kind, JournalQuery query, @Nullable String device) {
         if (kind == JournalRecord.Kind.DECISION) {
-            return DecisionIndex.createLogOrderPrefix(query.station(), query.device(), query.user());
+            return DecisionIndex.createLogOrderPrefix(query.station(), device, query.user());
         }
-        boolean hasEquipment = query.device() != null || query.station() != null;
+        boolean hasEquipment = device != null || query.station() != null;
         if ((kind == JournalRecord.Kind.MOVEMENT || kind == JournalRecord.Kind.OBSERVATION)
                 && (hasEquipment || query.user() == null)) {
             return (kind == JournalRecord.Kind.MOVEMENT ? SwitchEventIndex.MOVEMENTS : SwitchEventIndex.OBSERVATIONS)
-                    .createPrefix(query.station(), query.device());
+                    .createPrefix(query.station(), device);
         }
-        if (query.device() != null) {
-            return createPrefix(kind, DEVICE, query.device());
+        if (device != null) {
+            return createPrefix(kind, DEVICE, device);
         }
         if (query.station() != null && !JournalRecords.KINDS_WITH_DERIVED_STATIONS.contains(kind)) {
             return createPrefix(kind, STATION, query.station());

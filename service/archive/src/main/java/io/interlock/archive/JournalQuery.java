@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param toTimeMs the exclusive end
  * @param fromVersion inclusive
  * @param toVersion inclusive
+ * @param devices empty for all; otherwise a record must name one of them
  * @param cursor the {@code nextCursor} of the previous page
  */
 public record JournalQuery(
@@ -25,13 +26,13 @@ public record JournalQuery(
         @Nullable Long fromVersion,
         @Nullable Long toVersion,
         @Nullable String station,
-        @Nullable String device,
+        Set<String> devices,
         @Nullable String user,
         boolean isOldestFirst,
         int limit,
         @Nullable String cursor) {
     public static final JournalQuery ALL = new JournalQuery(
-            Set.of(), null, null, null, null, null, null, null, null, true, DecisionQuery.MAX_LIMIT, null);
+            Set.of(), null, null, null, null, null, null, Set.of(), null, true, DecisionQuery.MAX_LIMIT, null);
 
     public JournalQuery {
         checkRange("limit", limit, 1, DecisionQuery.MAX_LIMIT);
@@ -49,7 +50,7 @@ public record JournalQuery(
                 fromVersion,
                 toVersion,
                 station,
-                device,
+                devices,
                 user,
                 isOldestFirst,
                 limit,
@@ -66,7 +67,7 @@ public record JournalQuery(
                 && (fromTimeMs == null || record.wallTimeMs() >= fromTimeMs)
                 && (toTimeMs == null || record.wallTimeMs() < toTimeMs)
                 && (station == null || record.stations().contains(station))
-                && (device == null || record.devices().contains(device))
+                && (devices.isEmpty() || record.devices().stream().anyMatch(devices::contains))
                 && (user == null || user.equals(record.user()));
     }
 }

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -266,11 +267,28 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                 List.of(target),
                 tag.id(),
                 joinSentences(
-                        tag.kind() + " on " + target
+                        tag.kind() + " on " + describeTagTarget(tag, target)
                                 + (tag.owners().isEmpty() ? "" : ", owned by " + String.join(", ", tag.owners())) + ".",
                         requireNonNullElse(tag.warning(), ""),
                         requireNonNullElse(tag.liveWarning(), ""),
                         "Note: " + tag.note()));
+    }
+
+    private String describeTagTarget(Tag tag, String id) {
+        if (tag.device() != null) {
+            return describePoint(id);
+        }
+        if (model != null && tag.line() != null) {
+            return model.getDefinition().lines().stream()
+                    .filter(line -> line.id().equals(id) && line.name() != null)
+                    .map(line -> "line " + line.name())
+                    .findFirst()
+                    .orElse("line " + id);
+        }
+        int node = model == null || tag.node() == null
+                ? IdIndex.ABSENT
+                : model.getNodes().findIndex(tag.node());
+        return model == null || node == IdIndex.ABSENT ? id : model.describeSection(model.getNodeSection(node));
     }
 
     private JournalRecord describeRelease(SwitchRelease release, @Nullable Request request) {
@@ -283,7 +301,8 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
                 null,
                 joinSentences(
                         (release.withdrawn() ? "No longer released for closing: " : "Released for closing: ")
-                                + joinIds(release.devices()) + ".",
+                                + joinIds(release.devices(), device -> describePoint(device) + describeCircuit(device))
+                                + ".",
                         release.skipped().isEmpty()
                                 ? ""
                                 : "Skipped, because closed or moved since: " + joinIds(release.skipped()) + ".",
@@ -476,9 +495,13 @@ record JournalRecords(ArchiveEntry entry, @Nullable GridModel model) {
     }
 
     private static String joinIds(List<String> ids) {
+        return joinIds(ids, id -> id);
+    }
+
+    private static String joinIds(List<String> ids, UnaryOperator<String> formatter) {
         return ids.isEmpty()
                 ? "none"
-                : String.join(", ", ids.subList(0, Math.min(ids.size(), MAX_NAMED_IDS)))
+                : ids.stream().limit(MAX_NAMED_IDS).map(formatter).collect(Collectors.joining(", "))
                         + (ids.size() > MAX_NAMED_IDS ? " and " + (ids.size() - MAX_NAMED_IDS) + " more" : "");
     }
 

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,10 +86,13 @@ class JournalTest {
                         "MOVEMENT OPENED alice",
                         "MOVEMENT CLOSED null");
         assertThat(records.getFirst().text()).contains("breaker A.Q0", "load D) opened without a command");
-        assertThat(records.get(3).text()).isEqualTo("Released for closing: A.Q0. Justification: patrolled");
+        assertThat(records.get(3).text())
+                .isEqualTo("Released for closing: breaker A.Q0 at A (source G and load D). Justification: patrolled");
         assertThat(records.get(4))
                 .extracting(JournalRecord::text, JournalRecord::stations)
-                .containsExactly("No longer released for closing: A.Q0. Justification: conductor down", List.of("A"));
+                .containsExactly(
+                        "No longer released for closing: breaker A.Q0 at A (source G and load D). Justification: conductor down",
+                        List.of("A"));
     }
 
     /** The index covers no entry, some or all. The wall clock steps back twice. */
@@ -150,7 +154,7 @@ class JournalTest {
                                 null,
                                 null,
                                 null,
-                                "A.Q0",
+                                Set.of("A.Q0"),
                                 null,
                                 true,
                                 1,
@@ -177,7 +181,8 @@ class JournalTest {
                         "\r\n\"2027-07-01 03:12:03\";\"45\";\"UTC+02:00\";\"7\";\"MOVEMENT\";\"OPENED\";\"'@bob\";\"A\";\"'=1+1\";");
         runIncident();
         assertThat(exportCsv(listEntries(), new JournalCsv(ZoneOffset.UTC, false)))
-                .contains(",\"DO_NOT_OPERATE on A.Q0, owned by bob. Note: " + NOTE.replace("\"", "\"\"") + "\"\r\n");
+                .contains(",\"DO_NOT_OPERATE on breaker A.Q0 at A, owned by bob. Note: " + NOTE.replace("\"", "\"\"")
+                        + "\"\r\n");
     }
 
     private void runIncident() {
@@ -237,7 +242,9 @@ class JournalTest {
                 pickFilter(random, anyRecord.get().networkVersion()),
                 pickFilter(random, anyRecord.get().networkVersion()),
                 pickFilter(random, random.nextBoolean() ? "A" : "B"),
-                pickFilter(random, random.nextBoolean() ? "A.Q0" : "B.Q0"),
+                Stream.of(pickFilter(random, "A.Q0"), pickFilter(random, "B.Q0"))
+                        .filter(Objects::nonNull)
+                        .collect(Collectors.toSet()),
                 pickFilter(random, anyRecord.get().user()),
                 random.nextBoolean(),
                 1 + random.nextInt(40),

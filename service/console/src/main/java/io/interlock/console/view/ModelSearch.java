@@ -2,7 +2,6 @@ package io.interlock.console.view;
 
 import static java.util.Objects.requireNonNullElse;
 
-import org.jspecify.annotations.Nullable;
 import io.interlock.console.diagram.Names;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.model.GridModel;
@@ -20,6 +19,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds model elements by the words of their name, id and station, in any letter case. */
 public final class ModelSearch {
@@ -45,7 +45,8 @@ public final class ModelSearch {
 
     /** Returns the selected elements in model order. An id of an earlier model has none. */
     public static List<SearchHit> findElements(GridModel model, ElementIds selection) {
-        return listElements(model, selection.kind(), Set.copyOf(selection.ids())).toList();
+        return listElements(model, selection.kind(), Set.copyOf(selection.ids()))
+                .toList();
     }
 
     private static boolean containsAll(SearchHit hit, List<String> words) {
@@ -62,30 +63,37 @@ public final class ModelSearch {
         IdIndex nodes = model.getNodes();
         IdIndex points = model.getPoints();
         return switch (kind) {
-            case STATION -> createHits(model, kind, model.getStations(), selectedIds, station -> true, station -> station);
+            case STATION ->
+                createHits(model, kind, model.getStations(), selectedIds, station -> true, station -> station);
             case LINE, TRANSFORMER ->
-                (kind == Kind.LINE ? model.getDefinition().lines() : model.getDefinition().transformers()).stream()
-                        .filter(branch -> selectedIds == null || selectedIds.contains(branch.id()))
-                        .map(branch -> createBranchHit(model, kind, branch));
+                (kind == Kind.LINE
+                                ? model.getDefinition().lines()
+                                : model.getDefinition().transformers())
+                        .stream()
+                                .filter(branch -> selectedIds == null || selectedIds.contains(branch.id()))
+                                .map(branch -> createBranchHit(model, kind, branch));
             case BUSBAR, NODE ->
                 createHits(
                         model,
                         kind,
-                        nodes, selectedIds,
+                        nodes,
+                        selectedIds,
                         node -> Names.isBusbarName(nodes.getName(node)) == (kind == Kind.BUSBAR),
                         model::getNodeStation);
             case SWITCH, SENSOR ->
                 createHits(
                         model,
                         kind,
-                        points, selectedIds,
+                        points,
+                        selectedIds,
                         point -> model.isSwitch(point) == (kind == Kind.SWITCH),
                         model::getPointStation);
             case LOAD ->
                 createHits(
                         model,
                         kind,
-                        model.getLoads(), selectedIds,
+                        model.getLoads(),
+                        selectedIds,
                         load -> true,
                         load -> model.getNodeStation(nodes.requireIndex(
                                 model.getDefinition().loads().get(load).node())));
@@ -93,12 +101,19 @@ public final class ModelSearch {
     }
 
     private static Stream<SearchHit> createHits(
-            GridModel model, Kind kind, IdIndex ids, @Nullable Set<String> selectedIds, IntPredicate filter, IntUnaryOperator stationGetter) {
+            GridModel model,
+            Kind kind,
+            IdIndex ids,
+            @Nullable Set<String> selectedIds,
+            IntPredicate filter,
+            IntUnaryOperator stationGetter) {
         IntStream indices = selectedIds == null
                 ? IntStream.range(0, ids.size())
-                : selectedIds.stream().mapToInt(ids::findIndex).filter(index -> index != IdIndex.ABSENT).sorted();
-        return indices
-                .filter(filter)
+                : selectedIds.stream()
+                        .mapToInt(ids::findIndex)
+                        .filter(index -> index != IdIndex.ABSENT)
+                        .sorted();
+        return indices.filter(filter)
                 .mapToObj(index ->
                         createHit(model, kind, ids.getId(index), ids.getName(index), stationGetter.applyAsInt(index)));
     }

@@ -2,12 +2,12 @@ package io.interlock.gateway.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import io.interlock.core.api.Alarm;
 import io.interlock.core.api.AlarmCode;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway.ActiveAlarms;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +23,13 @@ class GatewayAlarmsTest {
             0,
             1,
             null,
-            List.of(), null, null, null, null, List.of(), Map.of());
+            List.of(),
+            null,
+            null,
+            null,
+            null,
+            List.of(),
+            Map.of());
 
     private final GatewayAlarms alarms = new GatewayAlarms();
     private int clearingCount;

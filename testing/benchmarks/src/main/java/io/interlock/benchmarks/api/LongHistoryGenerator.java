@@ -1,6 +1,5 @@
 package io.interlock.benchmarks.api;
 
-import io.interlock.replica.commit.ReplicaSnapshot;
 import io.interlock.archive.Archive;
 import io.interlock.archive.ArchiveEntry;
 import io.interlock.archive.BackupFile;
@@ -10,6 +9,7 @@ import io.interlock.archive.store.RocksDbStore;
 import io.interlock.core.state.StateSnapshot;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.replica.commit.ReplicaSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,12 +46,19 @@ public final class LongHistoryGenerator {
                         Long.MAX_VALUE);
                 Archive archive =
                         new Archive(RocksDbStore.openReadOnly(dataDirectory.resolve(Archive.DIRECTORY_NAME)))) {
-            history.scanItems(0, item -> item.isCheckpoint()
-                    ? checkpoints.put(item.networkVersion(), BinaryCodec.decode(item.bytes(), StateSnapshot.class)) == null
-                    : entries.put(item.networkVersion(), BinaryCodec.decode(item.bytes(), LogEntry.class)) == null);
+            history.scanItems(
+                    0,
+                    item -> item.isCheckpoint()
+                            ? checkpoints.put(
+                                            item.networkVersion(),
+                                            BinaryCodec.decode(item.bytes(), StateSnapshot.class))
+                                    == null
+                            : entries.put(item.networkVersion(), BinaryCodec.decode(item.bytes(), LogEntry.class))
+                                    == null);
             archive.scanEntries(
                     checkpoints.firstKey(),
-                    entry -> entry.networkVersion() <= checkpoints.lastKey() && archiveEntries.add(entry.decodeEntry()));
+                    entry ->
+                            entry.networkVersion() <= checkpoints.lastKey() && archiveEntries.add(entry.decodeEntry()));
         }
         versionsPerRepetition = checkpoints.lastKey() - checkpoints.firstKey();
     }
@@ -68,21 +75,27 @@ public final class LongHistoryGenerator {
                 long offset = repetition * versionsPerRepetition;
                 for (long version : checkpoints.headMap(checkpoints.lastKey()).keySet()) {
                     addCheckpoint(history, version, offset);
-                    history.append(entries.subMap(version, false, checkpoints.higherKey(version), true).values().stream()
-                            .toList()
-                            .parallelStream()
-                            .map(entry -> shiftEntry(entry, offset))
-                            .toList());
+                    history.append(
+                            entries.subMap(version, false, checkpoints.higherKey(version), true).values().stream()
+                                    .toList()
+                                    .parallelStream()
+                                    .map(entry -> shiftEntry(entry, offset))
+                                    .toList());
                 }
                 if (repetition % Math.ceilDiv(repetitionCount, ARCHIVED_REPETITION_COUNT) == 0) {
-                    archive.append(archiveEntries.stream().map(entry -> shiftEntry(entry, offset)).toList());
+                    archive.append(archiveEntries.stream()
+                            .map(entry -> shiftEntry(entry, offset))
+                            .toList());
                 }
             }
             long lastOffset = (repetitionCount - 1) * versionsPerRepetition;
             BackupFile.write(
                     Files.newOutputStream(outputDirectory.resolve("interlock.backup")),
                     checkpoints.lastKey() + lastOffset,
-                    BinaryCodec.encode(new ReplicaSnapshot(archive.getLastVersion(), List.of(), addCheckpoint(history, checkpoints.lastKey(), lastOffset))),
+                    BinaryCodec.encode(new ReplicaSnapshot(
+                            archive.getLastVersion(),
+                            List.of(),
+                            addCheckpoint(history, checkpoints.lastKey(), lastOffset))),
                     archive);
             history.sync();
         }
@@ -91,12 +104,26 @@ public final class LongHistoryGenerator {
     private byte[] addCheckpoint(History history, long version, long offset) {
         StateSnapshot state = checkpoints.get(version);
         byte[] bytes = BinaryCodec.encode(new StateSnapshot(
-                version + offset, state.term(), state.logTimeMs(), state.incarnation(), state.ruleModes(), state.users(),
-                state.credentials(), state.overrides(), state.proposals(), state.network(), state.formatLevel(),
-                state.supervision(), state.settings(), state.orders(), state.switchMarks(), state.proxySelections(),
+                version + offset,
+                state.term(),
+                state.logTimeMs(),
+                state.incarnation(),
+                state.ruleModes(),
+                state.users(),
+                state.credentials(),
+                state.overrides(),
+                state.proposals(),
+                state.network(),
+                state.formatLevel(),
+                state.supervision(),
+                state.settings(),
+                state.orders(),
+                state.switchMarks(),
+                state.proxySelections(),
                 state.recentDispatches()));
         long ageMs = endTimeMs - computeWallTimeMs(version + offset);
-        history.addCheckpoint(version + offset, checkpoints.lastEntry().getValue().logTimeMs() - ageMs, bytes);
+        history.addCheckpoint(
+                version + offset, checkpoints.lastEntry().getValue().logTimeMs() - ageMs, bytes);
         return bytes;
     }
 
@@ -114,6 +141,8 @@ public final class LongHistoryGenerator {
     }
 
     private long computeWallTimeMs(long version) {
-        return endTimeMs - SPAN_MS + SPAN_MS * (version - checkpoints.firstKey()) / (repetitionCount * versionsPerRepetition);
+        return endTimeMs
+                - SPAN_MS
+                + SPAN_MS * (version - checkpoints.firstKey()) / (repetitionCount * versionsPerRepetition);
     }
 }

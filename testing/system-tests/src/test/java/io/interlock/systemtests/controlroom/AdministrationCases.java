@@ -128,7 +128,7 @@ abstract class AdministrationCases extends AbstractConsoleCases {
 
     @Test
     void fitsTheHeaderInOneRow() {
-        browser.waitForText(".status", "stations fresh");
+        browser.waitForText(".status", " fresh");
         browser.executeScript("document.querySelector('.user').textContent = 'W'.repeat(80)");
         assertThat(browser.hasHorizontalOverflow("header")).isFalse();
         assertThat((Long) browser.executeScript("return document.querySelector('header').offsetHeight"))

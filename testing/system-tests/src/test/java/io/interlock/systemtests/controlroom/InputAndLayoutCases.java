@@ -74,6 +74,15 @@ abstract class InputAndLayoutCases extends AbstractConsoleCases {
     }
 
     @Test
+    void showsTheWholeUserNameBesideLargeCounters() {
+        browser.executeScript(
+                "document.styleSheets[0].insertRule('nav [href=\"#alarms\"], nav [href=\"#permits\"] { min-width: 125px }', document.styleSheets[0].cssRules.length)");
+
+        assertThat(browser.hasHorizontalOverflow("header .user")).isFalse();
+        assertThat(browser.hasHorizontalOverflow("header")).isFalse();
+    }
+
+    @Test
     void opensStationsWithLegibleLabels() {
         for (String page : List.of("station?id=S1", "station?id=S5", "station?id=S12", "replay?id=S5")) {
             browser.openPage(page);

@@ -87,6 +87,33 @@ abstract class ReplayCases extends AbstractConsoleCases {
     }
 
     @Test
+    void findsTheTagsAndReleasesOfALineByItsName() {
+        Session operator = cluster.openSession("operator2");
+        String breaker = "S2.132.L1.Q0";
+        cluster.updateField("/devices/" + breaker, "{'position': 'OPEN'}");
+        browser.searchElement(breaker);
+        browser.waitForElement(".symbol.tripped[data-id='" + breaker + "']");
+        operator.getSupervision()
+                .releaseSwitches(new Request.ReleaseSwitches(null, List.of(breaker), false, null, "line patrolled"))
+                .join();
+        cluster.updateField("/devices/" + breaker, "{'position': 'CLOSED'}");
+        Tag hold = operator.addTag(new Request.AddTag("line-hold", TagKind.HOLD, null, null, "L1", "tree felling"))
+                .join();
+
+        browser.openPage("tags?text=FELLING+hold");
+        browser.waitForText("tbody:not(:has(tr + tr))", "tree felling");
+        browser.replaceText("[name=text]", "felling nowhere");
+        browser.waitForText("main h2", "none");
+        operator.removeTag(hold.id()).join();
+
+        browser.openPage("journal?device=l1+");
+        browser.waitForText("tr:has([data-value=RELEASED])", "(line L1 ");
+        browser.waitForText("tr:has([data-value=REMOVED])", "HOLD on line L1 ");
+        browser.replaceText("[name=device]", "L2");
+        browser.waitForElement("main:not(:has([data-value=RELEASED], [role=alert]))");
+    }
+
+    @Test
     void showsNoStateForATimeThatIsNotRetained() {
         browser.openPage("replay?at=2001-01-01T00:00:00Z");
 

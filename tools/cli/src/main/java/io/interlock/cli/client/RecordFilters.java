@@ -30,7 +30,7 @@ final class RecordFilters {
             names = "--device",
             paramLabel = "ID",
             scope = ScopeType.INHERIT,
-            description = "Only those of this device.")
+            description = "Only those of this switch. The journal also takes a line, transformer or load.")
     private String device = "";
 
     QueryBuilder createQuery() {

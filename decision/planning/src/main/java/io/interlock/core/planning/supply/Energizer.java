@@ -120,7 +120,8 @@ final class Energizer {
         // The disconnectors up to the next open breaker close while dead. One that may bring voltage waits its turn.
         boolean isPrepared = sectionalizer.separateArea(hop.toNode())
                 && laterHops.stream()
-                        .takeWhile(later -> (graph.isDisconnector(later.device()) || graph.isClosed(later.device())) && !mayHaveVoltage(later.toNode()))
+                        .takeWhile(later -> (graph.isDisconnector(later.device()) || graph.isClosed(later.device()))
+                                && !mayHaveVoltage(later.toNode()))
                         .allMatch(later -> graph.isClosed(later.device())
                                 || (sectionalizer.separateArea(later.toNode()) && closeSwitch(later)))
                 && relieveUnknownSwitches(hop.toNode());

@@ -45,14 +45,17 @@ final class UnknownSwitchRelief {
         return graph.getTerminals(breaker)
                 .allMatch(terminal -> blockers.isUsableDeadNode(terminal)
                         && graph.searchRegion(
-                                IntStream.of(terminal), other -> other != breaker && graph.mayConduct(other), isNeeded));
+                                IntStream.of(terminal),
+                                other -> other != breaker && graph.mayConduct(other),
+                                isNeeded));
     }
 
     /** Opens the nearest operable switches behind {@code terminal}: the breakers among them, if there are any. */
     private void openSeriesSwitches(int device, int terminal) {
         IntSet bay = collectBay(device, terminal, other -> !blockers.canOpen(other));
         if (isSpareBay(bay)) {
-            boolean hasBreaker = graph.getBoundary(bay).anyMatch(other -> other != device && graph.isLoadBreaking(other));
+            boolean hasBreaker =
+                    graph.getBoundary(bay).anyMatch(other -> other != device && graph.isLoadBreaking(other));
             plan.moveDevices(
                     graph.getBoundary(bay)
                             .filter(blockers::canOpen)

@@ -3,14 +3,17 @@ package io.interlock.core.state.supervision;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Names what a breaker switches. Alarms store the result, so it must be equal in all software of one format level. */
 public final class Circuits {
@@ -33,6 +36,45 @@ public final class Circuits {
             }
         }
         return names.stream().limit(MAX_NAME_COUNT).collect(Collectors.joining(" and "));
+    }
+
+    /**
+     * Returns {@code id} and, if that is a line, transformer or load, the ids of its nodes and of the switches and sensors
+     * up to its breakers.
+     */
+    public static Set<String> listBayIds(GridModel model, String id) {
+        Set<String> ids = new LinkedHashSet<>(List.of(id));
+        if (model.getPoints().findIndex(id) == IdIndex.ABSENT) {
+            ModelDefinition definition = model.getDefinition();
+            Stream.concat(
+                            Stream.concat(definition.lines().stream(), definition.transformers().stream())
+                                    .filter(branch -> branch.id().equals(id))
+                                    .flatMap(branch -> branch.nodes().stream()),
+                            definition.loads().stream()
+                                    .filter(load -> load.id().equals(id))
+                                    .map(ModelDefinition.Load::node))
+                    .forEach(node -> addBayIds(model, model.getNodes().requireIndex(node), 0, ids));
+        }
+        return ids;
+    }
+
+    private static void addBayIds(GridModel model, int node, int depth, Set<String> ids) {
+        Adjacency adjacency = model.getAdjacency();
+        int firstEdge = adjacency.getFirstEdge(node);
+        int endEdge = adjacency.getFirstEdge(node + 1);
+        if (depth > MAX_DISCONNECTOR_COUNT || endEdge - firstEdge > MAX_BAY_NODE_DEGREE) {
+            return;
+        }
+        ids.add(model.getNodes().getId(node));
+        model.getShuntPoints(node).forEach(point -> ids.add(model.getPoints().getId(point)));
+        for (int edge = firstEdge; edge < endEdge; edge++) {
+            EdgeKind kind = adjacency.getKind(edge);
+            if ((kind == EdgeKind.BREAKER || kind == EdgeKind.ISOLATOR)
+                    && ids.add(model.getPoints().getId(adjacency.getElement(edge)))
+                    && kind == EdgeKind.ISOLATOR) {
+                addBayIds(model, adjacency.getTarget(edge), depth + 1, ids);
+            }
+        }
     }
 
     private static void addNearestEquipment(GridModel model, int terminal, Set<String> names) {

@@ -10,6 +10,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.protocol.http.JournalPage;
 import io.interlock.protocol.http.JournalRecord;
+import io.interlock.protocol.http.SearchHit.Kind;
 import io.interlock.replica.ReplicaService;
 import io.interlock.server.http.routing.Content;
 import io.interlock.server.http.routing.Exchange;
@@ -23,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 /** Search and export of the journal. */
 final class JournalRoutes {
     private static final int DEFAULT_LIMIT = 100;
+    private static final Set<Kind> EQUIPMENT_KINDS =
+            Set.of(Kind.LINE, Kind.TRANSFORMER, Kind.LOAD, Kind.BUSBAR, Kind.NODE, Kind.SENSOR);
 
     private final RouteContext context;
 
@@ -66,7 +69,10 @@ final class JournalRoutes {
                 .addQueryParameter("fromVersion", "The first network version.")
                 .addQueryParameter("toVersion", "The last network version.")
                 .addQueryParameter("station", NameFilters.STATION_HELP)
-                .addQueryParameter("device", NameFilters.DEVICE_HELP + " Or the id of a sensor or of tagged equipment.")
+                .addQueryParameter(
+                        "device",
+                        NameFilters.DEVICE_HELP
+                                + " Or a sensor or busbar. A line, transformer or load includes the switches up to its breakers.")
                 .addQueryParameter("user", "A user name, in any letter case.");
     }
 
@@ -95,7 +101,7 @@ final class JournalRoutes {
     }
 
     private CompletableFuture<Search> parseSearch(Exchange exchange, boolean isOldestFirst, int limit) {
-        return NameFilters.resolveParameters(context, exchange)
+        return NameFilters.resolveParameters(context, exchange, EQUIPMENT_KINDS)
                 .thenApply(filters -> new JournalQuery(
                         requireNonNullElse(
                                 exchange.parseEnumListParameter("kinds", JournalRecord.Kind.class), Set.of()),
@@ -105,7 +111,7 @@ final class JournalRoutes {
                         exchange.parseParameter("fromVersion", "an integer", Long::valueOf),
                         exchange.parseParameter("toVersion", "an integer", Long::valueOf),
                         filters.station(),
-                        filters.device(),
+                        filters.bayIds(),
                         filters.user(),
                         isOldestFirst,
                         limit,
