@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -75,12 +76,14 @@ public final class LongHistoryGenerator {
                 long offset = repetition * versionsPerRepetition;
                 for (long version : checkpoints.headMap(checkpoints.lastKey()).keySet()) {
                     addCheckpoint(history, version, offset);
-                    history.append(
-                            entries.subMap(version, false, checkpoints.higherKey(version), true).values().stream()
-                                    .toList()
-                                    .parallelStream()
-                                    .map(entry -> shiftEntry(entry, offset))
-                                    .toList());
+                    history.append(entries
+                            .subMap(version, false, Objects.requireNonNull(checkpoints.higherKey(version)), true)
+                            .values()
+                            .stream()
+                            .toList()
+                            .parallelStream()
+                            .map(entry -> shiftEntry(entry, offset))
+                            .toList());
                 }
                 if (repetition % Math.ceilDiv(repetitionCount, ARCHIVED_REPETITION_COUNT) == 0) {
                     archive.append(archiveEntries.stream()
@@ -102,7 +105,7 @@ public final class LongHistoryGenerator {
     }
 
     private byte[] addCheckpoint(History history, long version, long offset) {
-        StateSnapshot state = checkpoints.get(version);
+        StateSnapshot state = Objects.requireNonNull(checkpoints.get(version));
         byte[] bytes = BinaryCodec.encode(new StateSnapshot(
                 version + offset,
                 state.term(),
