@@ -156,7 +156,10 @@ final class ScadaSession {
             return request.createReply(Cause.UNKNOWN_OBJECT_ADDRESS, true);
         }
         boolean isAccepted = (request.getCause() == Cause.DEACTIVATION || tryConsumeToken(commandTokens))
-                && commands.acceptCommand(request, target, new SwitchCommands.Arrival(channel.getEpoch(), arrivalMs));
+                && commands.acceptCommand(
+                        request,
+                        target,
+                        new SwitchCommands.Arrival(channel.getEpoch(), arrivalMs, channel.getStationClockMs()));
         return rejectUnless(isAccepted, request);
     }
 

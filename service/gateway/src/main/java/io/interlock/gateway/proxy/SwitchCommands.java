@@ -67,8 +67,8 @@ final class SwitchCommands {
         }
     }
 
-    /** The outstation's connection, and the time on its clock at which a command arrived. */
-    record Arrival(long stationEpoch, long stationClockMs) {}
+    /** The outstation's connection, and on its clock the earliest arrival of a command and the time at which it was read. */
+    record Arrival(long stationEpoch, long stationClockMs, long readClockMs) {}
 
     SwitchCommands(
             EventLoop loop,
@@ -131,7 +131,9 @@ final class SwitchCommands {
                         !isSelect,
                         permitId,
                         arrival.stationEpoch(),
-                        arrival.stationClockMs() + OperatingTimes.DELIVERY_WINDOW_MS));
+                        // A select sends nothing, so it does not matter how long it has waited for a paused gateway.
+                        (isSelect ? arrival.readClockMs() : arrival.stationClockMs())
+                                + OperatingTimes.DELIVERY_WINDOW_MS));
         if (isSelect) {
             operation.latestSelect = new ExecutedCommands.Select(asdu, arrival.stationClockMs());
         } else {

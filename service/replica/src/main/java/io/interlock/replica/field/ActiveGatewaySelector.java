@@ -47,6 +47,9 @@ final class ActiveGatewaySelector {
 
     private long backoffNs = MIN_BACKOFF_NS;
 
+    /** True from a working connection until the outstation ends one. The failure of a gateway starts no backoff. */
+    private boolean isAcceptedByStation;
+
     /** The leader's state and its connections to the gateways. */
     interface Environment {
         boolean isStationFresh(String station);
@@ -101,6 +104,7 @@ final class ActiveGatewaySelector {
         if (phase.isStarted() || !phase.isConnected()) {
             clearTimestamps(gateway);
         }
+        isAcceptedByStation &= phase != Phase.ENDED_BY_STATION;
         if (phase == Phase.ENDED_BY_STATION && previous != null && findActiveMember() == null && pendingStart == null) {
             Member standby = findStandbyMember();
             suspectedEviction = standby == null ? null : new Timestamp(standby.gateway, nowNs);
@@ -135,6 +139,7 @@ final class ActiveGatewaySelector {
         if (active != null && !hasFailed(active)) {
             deactivateOthers(active);
             backoffEndNs = null;
+            isAcceptedByStation = true;
             if (nowNs - active.startNs > EVICTION_WINDOW_NS && hasForeignMaster()) {
                 stations.forEach(environment::withdrawForeignMaster);
             }
@@ -157,7 +162,7 @@ final class ActiveGatewaySelector {
 
     /** A flapping link cannot be told from another master, so the backoff ends by itself. */
     private boolean isBackingOff(long nowNs) {
-        if (isProxied) {
+        if (isProxied || isAcceptedByStation) {
             return false;
         }
         if (!hasForeignMaster()) {

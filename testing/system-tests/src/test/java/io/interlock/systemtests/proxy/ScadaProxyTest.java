@@ -247,6 +247,20 @@ class ScadaProxyTest extends AbstractProxyTest {
     }
 
     @Test
+    void selectThatFollowsAPauseOfTheGatewayIsDecided() throws IOException {
+        startProxy("");
+        gateways.get(getStandbyGateway()).kill();
+        runForMs(1_000);
+        SimulatedProcess gateway = gateways.get(getLink().activeGateway());
+        gateway.pause();
+        runForMs(2_500);
+        gateway.resume();
+        runForMs(60);
+
+        closeBreaker();
+    }
+
+    @Test
     void leaderlessStandbyActivatesOnceAMinute() throws IOException {
         startProxy("");
         String standby = getStandbyGateway();

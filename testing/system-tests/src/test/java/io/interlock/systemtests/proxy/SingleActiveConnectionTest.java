@@ -85,6 +85,17 @@ class SingleActiveConnectionTest extends AbstractOutstationTest {
     }
 
     @Test
+    void failureOfAGatewayDuringTheAlarmStartsNoBackoff() {
+        evictTwice();
+        runForMs(10_000);
+        gateways.get(getLink().activeGateway()).kill();
+        runForMs(3_000);
+
+        assertThat(findAlarm()).isNotNull();
+        assertThat(getLink().status()).isEqualTo(StationLink.Status.FRESH);
+    }
+
+    @Test
     void openingEndsTheBackoffAndIsExecuted() {
         outstation.setPosition(1, "02");
         evictTwice();
