@@ -1,9 +1,13 @@
 package io.interlock.core.planning.study;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.PermitState;
 import io.interlock.core.api.Reading;
 import io.interlock.core.api.Reason;
 import io.interlock.core.kernel.network.Command;
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.topology.TopologyState;
@@ -87,10 +91,17 @@ public final class Study {
         applyCommand(command);
     }
 
-    /** Removes the outstanding permits, and makes the position of their devices unknown instead. This cannot be rolled back. */
+    /**
+     * Makes the position of each device with an outstanding permit unknown, and removes that permit unless it is in doubt,
+     * which can last for hours. This cannot be rolled back.
+     */
     public void replacePermitsByUnknownPositions() {
         for (int device : topology.listOutstandingDevices()) {
-            topology.getOutstanding(device).forEach(permit -> topology.removeOutstanding(device, permit.permitId()));
+            topology.getOutstanding(device).stream()
+                    .map(OutstandingCommand::permitId)
+                    .filter(id ->
+                            requireNonNull(state.findOutstandingPermit(id)).state() != PermitState.IN_DOUBT)
+                    .forEach(id -> topology.removeOutstanding(device, id));
             if (!graph.isUnknown(device)) {
                 topology.setReading(device, Reading.UNCONFIRMED);
             }

@@ -48,7 +48,7 @@ public final class SupplyPlanner {
         graph = plan.getGraph();
         model = plan.getModel();
         study = plan.getStudy();
-        // The orders outlast the present permits, so a conflict with one is no obstacle; only its effect is uncertain.
+        // The orders outlast a permit that is not in doubt, so a conflict with it is no obstacle.
         study.replacePermitsByUnknownPositions();
         blockers = new Blockers(plan);
         blockers.blockTrippedEquipment();

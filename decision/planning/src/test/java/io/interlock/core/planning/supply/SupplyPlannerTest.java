@@ -116,6 +116,35 @@ class SupplyPlannerTest {
                 .contains(tuple(Cause.PERMIT, "B2"));
     }
 
+    /** G0 could load the disconnector F9 while it moves, and the breaker F0 between them is tagged. */
+    @Test
+    void plansNoStepThatACommandInDoubtRefuses() {
+        SimulatedGrid station = new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addLoad("E", "g")
+                .addBreaker("G0", "g", "bus", CLOSED)
+                .addLoad("D", "bus")
+                .addBreaker("F0", "bus", "bay", CLOSED)
+                .addDisconnector("F9", "bay", "feeder", CLOSED)
+                .addLoad("F", "feeder")
+                .buildDefinition());
+        station.tripBreakers("G0");
+        station.releaseSwitches(List.of("G0"));
+        station.addTag(TagKind.DO_NOT_OPERATE, "F0");
+        station.getInterlock().requestAndDispatch("F9", Action.OPEN);
+        SupplyRequest request = new SupplyRequest("D", null);
+        assertThat(listDevices(SupplyPlanner.createPlan(station.getState(), request)))
+                .containsExactly("G0");
+
+        station.getInterlock().advanceTime(60_000);
+
+        SupplyPlan plan = SupplyPlanner.createPlan(station.getState(), request);
+        assertThat(plan.orders()).isEmpty();
+        assertThat(plan.unsupplied())
+                .singleElement()
+                .satisfies(group -> assertThat(group.message()).contains("F9"));
+    }
+
     @Test
     void closesANormallyOpenTieOnlyAsTheLastResort() {
         SimulatedGrid withTie = createGrid(OPEN);
