@@ -1,5 +1,8 @@
 package io.interlock.benchmarks.trace;
 
+import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import io.interlock.archive.History;
 import io.interlock.archive.audit.HistoryReplayer;
 import io.interlock.archive.store.RocksDbStore;
@@ -24,9 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
@@ -75,7 +76,8 @@ public final class TraceRecorder implements Callable<Integer> {
         private final TopologyState recorded;
         private final GridModel model;
         private final PrintWriter output;
-        private Set<OutstandingCommand> recordedPermits = Set.of();
+        private @Nullable TopologyState source;
+        private long changeCount;
         private int lastPoint;
 
         Recording(TopologyState recorded, PrintWriter output) {
@@ -111,35 +113,48 @@ public final class TraceRecorder implements Callable<Integer> {
         }
 
         private void writeChanges(TopologyState state) {
-            Set<OutstandingCommand> permits = new LinkedHashSet<>(state.listOutstanding());
-            Set<String> permitIds =
-                    permits.stream().map(OutstandingCommand::permitId).collect(Collectors.toSet());
-            recordedPermits.stream()
-                    .filter(permit -> !permitIds.contains(permit.permitId()))
-                    .forEach(permit ->
-                            writeEvent(EventType.PERMIT_END, permit.command().device(), permit.permitId()));
-            permits.stream()
-                    .filter(permit -> !recordedPermits.contains(permit))
-                    .forEach(permit -> writeEvent(
-                            EventType.PERMIT,
-                            Trace.formatCommand(permit.command()),
-                            permit.permitId(),
-                            permit.phase(),
-                            permit.checkVersion(),
-                            permit.windowEndMs()));
-            recordedPermits = permits;
-            for (int point = 0; point < model.getPoints().size(); point++) {
+            IntSortedSet keys = new IntAVLTreeSet();
+            if (!state.equals(source) || !state.replayChanges(changeCount, keys::add)) {
+                IntStream.range(0, state.getNodeKey(model.getNodes().size())).forEach(keys::add);
+            }
+            source = state;
+            changeCount = state.getChangeCount();
+            IntSortedSet points = keys.headSet(state.getNodeKey(0));
+            points.forEach(point -> writePermitChanges(point, state.getOutstanding(point)));
+            for (int point : points) {
                 if (state.getReading(point) != recorded.getReading(point)) {
                     recorded.setReading(point, state.getReading(point));
                     writeEvent(EventType.READING, point - lastPoint, state.getReading(point));
                     lastPoint = point;
                 }
             }
-            for (int section = 0; section < model.getSectionCount(); section++) {
+            for (int key : keys.subSet(state.getNodeKey(0), state.getNodeKey(model.getNodes().size()))) {
+                int section = model.getNodeSection(key - state.getNodeKey(0));
                 List<Hold> holds = state.getHolds(section);
                 if (holds.isEmpty() != recorded.getHolds(section).isEmpty()) {
                     recorded.setHolds(section, holds);
                     writeEvent(EventType.HOLD, section, !holds.isEmpty());
+                }
+            }
+        }
+
+        private void writePermitChanges(int device, List<OutstandingCommand> permits) {
+            for (OutstandingCommand permit : recorded.getOutstanding(device)) {
+                if (permits.stream().noneMatch(other -> other.permitId().equals(permit.permitId()))) {
+                    recorded.removeOutstanding(device, permit.permitId());
+                    writeEvent(EventType.PERMIT_END, device, permit.permitId());
+                }
+            }
+            for (OutstandingCommand permit : permits) {
+                if (!recorded.getOutstanding(device).contains(permit)) {
+                    recorded.putOutstanding(permit);
+                    writeEvent(
+                            EventType.PERMIT,
+                            Trace.formatCommand(permit.command()),
+                            permit.permitId(),
+                            permit.phase(),
+                            permit.checkVersion(),
+                            permit.windowEndMs());
                 }
             }
         }

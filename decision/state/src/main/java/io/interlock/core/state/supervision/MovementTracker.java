@@ -10,6 +10,7 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.StationLink;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.state.log.AlarmChange;
@@ -75,11 +76,14 @@ final class MovementTracker {
     }
 
     private void withdrawDoubtAlarm(Permit ended) {
-        if (supervision.getAlarms().findAlarm(AlarmCode.COMMAND_IN_DOUBT, ended.station()) != null
-                && tables.permits().getPermitsInField().stream()
-                        .map(TrackedPermit::getPermit)
-                        .noneMatch(other -> other.state() == PermitState.IN_DOUBT
-                                && other.device().equals(ended.device()))) {
+        if (supervision.getAlarms().findAlarm(AlarmCode.COMMAND_IN_DOUBT, ended.station()) == null) {
+            return;
+        }
+        // A model update ends the permits of the devices that it removes.
+        int device = model.getPoints().findIndex(ended.device());
+        if (device == IdIndex.ABSENT
+                || tables.permits().getPermitsInField(device).stream()
+                        .noneMatch(other -> other.getPermit().state() == PermitState.IN_DOUBT)) {
             transaction.changeAlarm(AlarmChange.createWithdrawal(
                     AlarmCode.COMMAND_IN_DOUBT, ended.station(), List.of(ended.device()), List.of()));
         }
