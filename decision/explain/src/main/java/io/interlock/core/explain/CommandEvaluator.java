@@ -149,6 +149,14 @@ public final class CommandEvaluator {
         return reasons;
     }
 
+    /** Proves the outstanding permits that lack a support, which spares later checks on any copy of the state that work. */
+    public void renewSupports() {
+        boolean hasMore = true;
+        while (hasMore) {
+            hasMore = state.getKernel().renewSupports(modes, new ProofSearch(state.getWorkspace(), stepLimit));
+        }
+    }
+
     /** Returns a dispatched command that could violate a hold on {@code section}, or null. */
     public @Nullable OutstandingCommand findHoldViolator(int section) {
         return findHoldViolator(

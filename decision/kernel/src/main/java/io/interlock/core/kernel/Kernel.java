@@ -88,6 +88,11 @@ public final class Kernel {
         return new Judgment(null, violations, conflicts, new Authorization(request, conflicts, check.supports()));
     }
 
+    /** Searches for a few missing supports of permits, as each check does, and returns whether more are missing. */
+    public boolean renewSupports(RuleModes modes, Prover prover) {
+        return getIndex(modes).applyChanges(createChecker(prover));
+    }
+
     /** Judges a portable earth at {@code node} like closing an earthing switch there. It never authorizes anything. */
     public Judgment judgePortableEarth(int node, RuleModes modes, Prover prover) {
         RuleCheck check = new RuleCheck(SwitchMovement.ofPortableEarth(node), new Facts(state), createChecker(prover));

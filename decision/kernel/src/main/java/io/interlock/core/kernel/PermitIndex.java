@@ -58,8 +58,8 @@ final class PermitIndex {
         this.cache = cache;
     }
 
-    /** Applies all changes of the state before anything that may throw, and then renews a few proofs. */
-    void applyChanges(ClaimChecker checker) {
+    /** Applies all changes of the state before anything that may throw, renews a few proofs, and returns whether more await that. */
+    boolean applyChanges(ClaimChecker checker) {
         IntSet devices = new IntLinkedOpenHashSet();
         IntSet blocks = new IntLinkedOpenHashSet();
         if (!state.replayChanges(changeCount, key -> {
@@ -82,6 +82,7 @@ final class PermitIndex {
             Obligation obligation = renewalQueue.removeFirst();
             proveObligation(obligation, Claim.Kind.PERMIT_PASSES, obligation.selectReadings(current), checker);
         }
+        return !renewalQueue.isEmpty();
     }
 
     /** Returns the watched obligations whose support may have {@code key}. */

@@ -1,5 +1,6 @@
 package io.interlock.core.state;
 
+import io.interlock.core.explain.CommandEvaluator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -419,11 +420,31 @@ public final class InterlockState implements OrderContext {
      */
     public Runnable createModelPreparation() {
         InterlockState copy = copy();
-        return () -> copy.getProposedModels().forEach(model -> {
-            Transaction transaction = new Transaction(copy.version, copy.logTimeMs, 0, copy.formatLevel);
-            NetworkTables next = copy.getTables().activateModel(models.getCompiledModel(model), transaction);
-            copy.getSupervision().migratePoints(next, transaction);
-        });
+        return () -> copy.getProposedModels().forEach(copy::rehearseActivation);
+    }
+
+    /** Returns null unless {@code changeId} is the pending proposal of a model. */
+    public @Nullable EncodedModel findProposedModel(String changeId) {
+        Proposal proposal = proposals.findValue(changeId);
+        return proposal == null ? null : proposal.model();
+    }
+
+    /**
+     * Returns a task for any thread that proves the outstanding permits on {@code model}. The supports stay in that model's
+     * cache. Without them, the first checks after an activation would each search for a conflict with every permit.
+     */
+    public Runnable createSupportPreparation(EncodedModel model) {
+        InterlockState copy = copy();
+        return () -> new CommandEvaluator(copy.rehearseActivation(model).grid().getTopology(), copy.ruleModes, point -> 0)
+                .renewSupports();
+    }
+
+    /** Returns the tables for {@code model}, and leaves this state inconsistent. */
+    private NetworkTables rehearseActivation(EncodedModel model) {
+        Transaction transaction = new Transaction(version, logTimeMs, 0, formatLevel);
+        NetworkTables next = getTables().activateModel(models.getCompiledModel(model), transaction);
+        getSupervision().migratePoints(next, transaction);
+        return next;
     }
 
     public List<SensorOutage> getSensorOutages() {

@@ -1,5 +1,8 @@
 package io.interlock.core.state;
 
+import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.core.explain.CommandEvaluator;
+import static java.util.Objects.requireNonNull;
 import static io.interlock.core.api.Rejection.Kind.CONFLICT;
 import static io.interlock.core.api.Rejection.Kind.INVALID;
 import static io.interlock.core.model.Action.CLOSE;
@@ -34,6 +37,29 @@ class ModelUpdateTest {
         assertThat(interlock.getPermitState(affected)).isEqualTo(PermitState.VOIDED);
         assertAccepted(interlock.dispatchPermit(unaffected));
         assertRefused(interlock.dispatchPermit(changedBefore), ReasonCode.SECTION_CHANGED);
+    }
+
+    @Test
+    void preparationSparesTheSearchForSupportsAfterAnActivation() {
+        assertThat(countRenewalSteps(true)).isLessThan(countRenewalSteps(false) / 2);
+    }
+
+    private static long countRenewalSteps(boolean isPrepared) {
+        TestInterlock interlock = StateFixtures.createInterlock();
+        interlock.requestPermit("alice", "c.Q0", CLOSE);
+        AdminChange change = interlock.proposeModel(StateFixtures.createNetwork()
+                .selectStation("A")
+                .addDisconnector("a.new", "a.spur", "a.stub", Position.OPEN)
+                .buildDefinition());
+        InterlockState state = interlock.getState();
+        if (isPrepared) {
+            state.createSupportPreparation(requireNonNull(state.findProposedModel(change.id())))
+                    .run();
+        }
+        interlock.approveChange(change);
+        TopologyState topology = interlock.getState().getTopology();
+        new CommandEvaluator(topology, state.getRuleModes(), point -> 0).renewSupports();
+        return topology.getWorkMeter().getStepCount();
     }
 
     @Test

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits calls from any thread and hands them to the state loop. */
 final class LocalReplicaService implements ReplicaService {
-    /** Applies to operations that compile a model or change the membership. */
+    /** Applies to operations that may compile or activate a model, or change the membership. */
     private static final long ADMINISTRATION_TIMEOUT_MS = 30_000;
 
     /** The name under which limits count the lookups of unknown credentials. It is no valid user name. */
@@ -79,7 +79,7 @@ final class LocalReplicaService implements ReplicaService {
         Request request = submission.request();
         GridModel model = context.committed().getPublishedModel();
         boolean isUrgent = model != null && RequestPriority.of(request, model).isUrgent();
-        long timeoutMs = request instanceof Request.ProposeModel
+        long timeoutMs = request instanceof Request.ProposeModel || request instanceof Request.ApproveChange
                 ? ADMINISTRATION_TIMEOUT_MS
                 : context.settings().requestTimeoutMs();
         return admitOperation(submission.user(), isUrgent, new LeaderOperation.Decide(submission), timeoutMs);

@@ -1,5 +1,6 @@
 package io.interlock.replica.sequencer;
 
+import io.interlock.core.state.InterlockState;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Acknowledgement;
 import io.interlock.core.api.EncodedModel;
@@ -30,7 +31,7 @@ public final class OperationExecutor {
 
     private final ReplicaContext context;
 
-    /** The proposals that wait for a model to compile. A client's retries share one compilation. */
+    /** The proposals and approvals that wait for the preparation of a model. A client's retries share one. */
     private final Map<EncodedModel, List<Consumer<@Nullable Rejection>>> waitersByModel = new HashMap<>();
 
     public OperationExecutor(ReplicaContext context) {
@@ -41,7 +42,7 @@ public final class OperationExecutor {
         ReplicatedLog log = context.environment().log();
         switch (request.operation()) {
             case LeaderOperation.Decide(Submission submission) ->
-                prepareSubmission(submission, rejection -> {
+                prepareSubmission(sequencer.getSpeculativeState(), submission, rejection -> {
                     if (rejection == null) {
                         sequencer.submitRequest(submission, request.deadlineLogTimeMs(), callback);
                     } else {
@@ -71,32 +72,47 @@ public final class OperationExecutor {
         });
     }
 
-    /** Compiles an administrator's proposed model in the background, then calls {@code waiter} with any error. */
-    private void prepareSubmission(Submission submission, Consumer<@Nullable Rejection> waiter) {
-        User user = context.committed().getPublishedUsers().findUser(submission.user());
-        if (!(submission.request() instanceof Request.ProposeModel proposal)
-                || user == null
-                || !user.hasRole(Role.ADMINISTRATOR)) {
+    /** Does the slow part of an administrator's model update in the background, then calls {@code waiter} with any error. */
+    private void prepareSubmission(InterlockState state, Submission submission, Consumer<@Nullable Rejection> waiter) {
+        EncodedModel model = switch (submission.request()) {
+            case Request.ProposeModel proposal -> proposal.model();
+            case Request.ApproveChange approval -> state.findProposedModel(approval.changeId());
+            default -> null;
+        };
+        User user = model == null ? null : context.committed().getPublishedUsers().findUser(submission.user());
+        if (model == null || user == null || !user.hasRole(Role.ADMINISTRATOR)) {
             waiter.accept(null);
             return;
         }
-        EncodedModel model = proposal.model();
-        if (!waitersByModel.containsKey(model) && waitersByModel.size() >= MAX_COMPILING_MODELS) {
+        boolean isProposal = submission.request() instanceof Request.ProposeModel;
+        if (isProposal && !waitersByModel.containsKey(model) && waitersByModel.size() >= MAX_COMPILING_MODELS) {
             waiter.accept(
                     new Rejection(Rejection.Kind.CONFLICT, MAX_COMPILING_MODELS + " other models are being validated"));
             return;
         }
         List<Consumer<@Nullable Rejection>> waiters = waitersByModel.computeIfAbsent(model, key -> new ArrayList<>());
         waiters.add(waiter);
-        if (waiters.size() == 1) {
-            context.environment().backgroundExecutor().execute(() -> {
-                Rejection rejection = compileModel(model);
-                context.getLoop().execute(() -> {
-                    waitersByModel.remove(model);
-                    waiters.forEach(each -> each.accept(rejection));
-                });
-            });
+        if (waiters.size() > 1) {
+            return;
         }
+        Consumer<@Nullable Rejection> onEnd = rejection -> context.getLoop().execute(() -> {
+            waitersByModel.remove(model);
+            waiters.forEach(each -> each.accept(rejection));
+        });
+        if (isProposal) {
+            context.environment().backgroundExecutor().execute(() -> onEnd.accept(compileModel(model)));
+        } else {
+            // The second pass proves the permits that were issued during the first.
+            prepareSupports(model, () -> prepareSupports(model, () -> onEnd.accept(null)));
+        }
+    }
+
+    /** An activation does not depend on its preparation, which fails if the model lacks a dispatched device. */
+    private void prepareSupports(EncodedModel model, Runnable onEnd) {
+        var unused = CompletableFuture.supplyAsync(
+                        () -> context.committed().getState().createSupportPreparation(model), context.committed())
+                .thenAcceptAsync(Runnable::run, context.environment().backgroundExecutor())
+                .whenComplete((ignored, error) -> onEnd.run());
     }
 
     private @Nullable Rejection compileModel(EncodedModel model) {
