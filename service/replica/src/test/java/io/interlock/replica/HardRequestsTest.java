@@ -173,6 +173,39 @@ class HardRequestsTest {
         assertThat(appends).map(Append::requestId).containsExactlyInAnyOrderElementsOf(keys);
     }
 
+    @Test
+    void shedsHardRequestsBeyondAShortBacklog() {
+        List<CompletableFuture<Resource>> calls = IntStream.range(0, 30)
+                .mapToObj(index -> submitEarth(follower, "key" + index, "crew"))
+                .toList();
+        advanceTime(30);
+
+        assertThat(calls)
+                .filteredOn(CompletableFuture::isDone)
+                .hasSize(12)
+                .allMatch(call -> call.exceptionNow() instanceof ServiceException error
+                        && error.getKind() == ServiceException.Kind.OVERLOADED);
+        assertThat(group.awaitResult(submitEasyRequest("easy"))).isInstanceOf(Decision.class);
+        drainWorker();
+        assertThat(appends).hasSize(19);
+    }
+
+    @Test
+    void busyLeaderOffloadsOnlyToASpareWorkerAndOnlyWhileItIsBusy() {
+        leader.setDecisionDurationMs(10);
+        IntStream.range(0, 3).forEach(index -> group.awaitResult(submitEasyRequest("slow" + index)));
+        CompletableFuture<Resource> offloaded = submitEasyRequest("offloaded");
+        leader.setDecisionDurationMs(0);
+
+        assertThat(group.awaitResult(submitEasyRequest("inline"))).isInstanceOf(Decision.class);
+        assertThat(offloaded).isNotDone();
+        drainWorker();
+        assertThat(offloaded.resultNow()).isInstanceOf(Decision.class);
+
+        group.awaitResult(submitEasyRequest("idle"));
+        assertThat(leader.getCount("interlock.offloaded.requests")).isOne();
+    }
+
     private CompletableFuture<Resource> startSearch() {
         CompletableFuture<Resource> call = submitEarth(follower, "key", "crew");
         group.waitUntil("a hard request", () -> countHardRequests() == 1);

@@ -1,6 +1,5 @@
 package io.interlock.core.state;
 
-import io.interlock.core.explain.CommandEvaluator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,6 +27,7 @@ import io.interlock.core.api.User;
 import io.interlock.core.api.WhatIfRequest;
 import io.interlock.core.api.WhatIfResult;
 import io.interlock.core.api.telemetry.FieldCommand;
+import io.interlock.core.explain.CommandEvaluator;
 import io.interlock.core.format.FormatConverter;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.GridModel;
@@ -435,7 +435,8 @@ public final class InterlockState implements OrderContext {
      */
     public Runnable createSupportPreparation(EncodedModel model) {
         InterlockState copy = copy();
-        return () -> new CommandEvaluator(copy.rehearseActivation(model).grid().getTopology(), copy.ruleModes, point -> 0)
+        return () -> new CommandEvaluator(
+                        copy.rehearseActivation(model).grid().getTopology(), copy.ruleModes, point -> 0)
                 .renewSupports();
     }
 

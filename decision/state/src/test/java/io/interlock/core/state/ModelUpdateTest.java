@@ -1,8 +1,5 @@
 package io.interlock.core.state;
 
-import io.interlock.core.prover.topology.TopologyState;
-import io.interlock.core.explain.CommandEvaluator;
-import static java.util.Objects.requireNonNull;
 import static io.interlock.core.api.Rejection.Kind.CONFLICT;
 import static io.interlock.core.api.Rejection.Kind.INVALID;
 import static io.interlock.core.model.Action.CLOSE;
@@ -10,6 +7,7 @@ import static io.interlock.core.model.Action.OPEN;
 import static io.interlock.core.state.StateFixtures.assertAccepted;
 import static io.interlock.core.state.StateFixtures.assertRefused;
 import static io.interlock.core.state.StateFixtures.assertRejected;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.AdminChange;
@@ -21,7 +19,9 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.explain.CommandEvaluator;
 import io.interlock.core.model.Position;
+import io.interlock.core.prover.topology.TopologyState;
 import org.junit.jupiter.api.Test;
 
 class ModelUpdateTest {

@@ -24,6 +24,8 @@ final class GatewaySession {
     /** A gateway may use one part in this many of the state thread's time, after a burst. */
     private static final int TIME_SHARE_DIVISOR = 2;
 
+    private static final long TIME_WINDOW_NS = MILLISECONDS.toNanos(10);
+
     /** Bounds how long a gateway that is catching up delays the next request. */
     private static final long MAX_CREDIT_NS = MILLISECONDS.toNanos(50);
 
@@ -49,7 +51,7 @@ final class GatewaySession {
         this.loop = loop;
         this.connection = connection;
         this.gatewayId = gatewayId;
-        timeBudget = new TimeBudget(TIME_SHARE_DIVISOR, loop.getMonotonicTimeNs());
+        timeBudget = new TimeBudget(TIME_SHARE_DIVISOR, TIME_WINDOW_NS, loop.getMonotonicTimeNs());
     }
 
     /** Handles one message in each task, so that requests and other gateways take turns with a backlog. Thread-safe. */
@@ -88,7 +90,7 @@ final class GatewaySession {
         timeBudget.chargeInterval(startNs + creditedNs, endNs);
         if (!isThrottled && timeBudget.isExhausted(endNs)) {
             isThrottled = true;
-            loop.schedule(TimeBudget.WINDOW_NS, () -> endThrottling(endNs + TimeBudget.WINDOW_NS));
+            loop.schedule(TIME_WINDOW_NS, () -> endThrottling(endNs + TIME_WINDOW_NS));
         }
     }
 

@@ -10,19 +10,23 @@ import io.interlock.replica.admission.RequestPriority;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.workers.StateWorkers;
 import io.interlock.transport.Cancellable;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The second tier: the requests that exceeded the work limit of the state thread. A worker searches on its own state,
+ * The second tier: the requests that exceeded the work limit of the state thread, or that it is too busy for. A worker searches on its own state,
  * and the state thread then decides on the current one with those results as hints. Used on the state thread.
  */
 final class HardRequests {
@@ -37,17 +41,23 @@ final class HardRequests {
     /** A search is repeated if the state has changed under its results. */
     private static final int MAX_SEARCH_COUNT = 4;
 
+    /** Beyond this backlog a search would reach its timeout, and its last attempt would only slow the state thread. */
+    private static final int MAX_WAITING_SEARCHES = 16;
+
     private final ReplicaContext context;
     private final StateWorkers workers;
     private final AppendPipeline pipeline;
     private final BiPredicate<QueuedRequest, SearchAttempt> decider;
     private final Consumer<QueuedRequest> repetitionHandler;
+    private final Runnable passScheduler;
     private final Map<Submission, Search> searchBySubmission = new HashMap<>();
-
-    /** The timeout bounds it, because each request first takes the state thread's whole work limit. */
     private final List<Search> waitingSearches = new ArrayList<>();
-
     private final List<Search> runningSearches = new ArrayList<>();
+
+    /** The workers add to it, so that a pass of the state thread finds their results at once. */
+    private final Queue<Search> endedSearches = new ConcurrentLinkedQueue<>();
+
+    private final Queue<Search> expiredSearches = new ArrayDeque<>();
 
     private static final class Search {
         final QueuedRequest request;
@@ -66,18 +76,21 @@ final class HardRequests {
      *
      * @param decider makes an attempt, and returns whether the request is answered
      * @param repetitionHandler receives the retries of a request once that is answered
+     * @param passScheduler arranges a call of {@link #makeNextAttempt}
      */
     HardRequests(
             ReplicaContext context,
             StateWorkers workers,
             AppendPipeline pipeline,
             BiPredicate<QueuedRequest, SearchAttempt> decider,
-            Consumer<QueuedRequest> repetitionHandler) {
+            Consumer<QueuedRequest> repetitionHandler,
+            Runnable passScheduler) {
         this.context = context;
         this.workers = workers;
         this.pipeline = pipeline;
         this.decider = decider;
         this.repetitionHandler = repetitionHandler;
+        this.passScheduler = passScheduler;
     }
 
     /** Returns true, and keeps {@code request} for later, if it repeats one whose search is running. */
@@ -86,14 +99,41 @@ final class HardRequests {
         return search != null && search.repetitions.add(request);
     }
 
-    /** Starts the search for {@code request}, whose first attempt has failed at {@code logTimeMs}. */
+    /** Returns whether a search could start now, and still leave a worker for a request that needs one. */
+    boolean hasSpareWorker() {
+        return runningSearches.size() < workers.getWorkerCount() - 1 && workers.hasState();
+    }
+
+    boolean isFull() {
+        return waitingSearches.size() >= MAX_WAITING_SEARCHES;
+    }
+
+    /** Starts the search for {@code request}, which has left the queue at {@code logTimeMs}. */
     void addRequest(QueuedRequest request, long logTimeMs) {
-        context.metrics().hardRequests().increment();
         Search search = new Search(request);
         searchBySubmission.put(request.submission(), search);
         long remainingMs = Math.max(MIN_SEARCH_TIME_MS, request.arrivalLogTimeMs() + MAX_SEARCH_TIME_MS - logTimeMs);
-        search.timeout = context.getLoop().schedule(MILLISECONDS.toNanos(remainingMs), () -> makeAttempt(search, true));
+        search.timeout = context.getLoop().schedule(MILLISECONDS.toNanos(remainingMs), () -> {
+            expiredSearches.add(search);
+            passScheduler.run();
+        });
         queueSearch(search);
+    }
+
+    boolean hasPendingAttempt() {
+        return !endedSearches.isEmpty() || !expiredSearches.isEmpty();
+    }
+
+    /** Makes the attempt for one search that has ended or reached its timeout. Requires {@link #hasPendingAttempt}. */
+    void makeNextAttempt() {
+        Search ended = endedSearches.poll();
+        if (ended == null) {
+            makeAttempt(expiredSearches.remove(), true);
+        } else {
+            runningSearches.remove(ended);
+            startSearches();
+            makeAttempt(ended, ended.searchCount == MAX_SEARCH_COUNT);
+        }
     }
 
     /** Drops all requests without an answer, as the end of a term does. */
@@ -121,12 +161,11 @@ final class HardRequests {
             waitingSearches.remove(search);
             runningSearches.add(search);
             search.searchCount++;
-            // The workers get their entries from that thread, so they then have every entry that is committed now.
-            context.committed().execute(() -> {
-                if (!workers.submitTask(state -> runSearch(search, state))) {
-                    context.getLoop().execute(() -> finishSearch(search));
-                }
-            });
+            // The workers get their entries from the committed state, so they then have every entry that is committed
+            // now.
+            Executor executor = search.searchCount == 1 ? Runnable::run : context.committed();
+            executor.execute(
+                    () -> workers.submitTask(state -> runSearch(search, state), () -> reportSearchEnd(search)));
         }
     }
 
@@ -143,13 +182,12 @@ final class HardRequests {
             context.metrics().sequencerErrors().increment();
             LOGGER.error("A worker's search ended with an unexpected exception", e);
         }
-        context.getLoop().execute(() -> finishSearch(search));
     }
 
-    private void finishSearch(Search search) {
-        runningSearches.remove(search);
-        startSearches();
-        makeAttempt(search, search.searchCount == MAX_SEARCH_COUNT);
+    /** Thread-safe. */
+    private void reportSearchEnd(Search search) {
+        endedSearches.add(search);
+        context.getLoop().execute(passScheduler);
     }
 
     private void makeAttempt(Search search, boolean isLast) {

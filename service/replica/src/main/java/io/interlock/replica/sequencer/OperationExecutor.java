@@ -1,6 +1,5 @@
 package io.interlock.replica.sequencer;
 
-import io.interlock.core.state.InterlockState;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.Acknowledgement;
 import io.interlock.core.api.EncodedModel;
@@ -9,6 +8,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Role;
 import io.interlock.core.api.Submission;
 import io.interlock.core.api.User;
+import io.interlock.core.state.InterlockState;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.peer.LeaderOperation;
@@ -79,7 +79,8 @@ public final class OperationExecutor {
             case Request.ApproveChange approval -> state.findProposedModel(approval.changeId());
             default -> null;
         };
-        User user = model == null ? null : context.committed().getPublishedUsers().findUser(submission.user());
+        User user =
+                model == null ? null : context.committed().getPublishedUsers().findUser(submission.user());
         if (model == null || user == null || !user.hasRole(Role.ADMINISTRATOR)) {
             waiter.accept(null);
             return;

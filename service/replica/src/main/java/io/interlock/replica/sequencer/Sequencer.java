@@ -23,6 +23,7 @@ import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.FairQueue;
 import io.interlock.replica.admission.QueueDelayLimit;
 import io.interlock.replica.admission.RequestPriority;
+import io.interlock.replica.admission.TimeBudget;
 import io.interlock.replica.archiving.ReceiptKey;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.ReplicaContext;
@@ -48,6 +49,11 @@ public final class Sequencer {
     private static final int MAX_REQUESTS_PER_PASS = 32;
     private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(1);
 
+    /** While decisions take more than this part of the state thread's time, workers search first. */
+    private static final int DECISION_SHARE_DIVISOR = 5;
+
+    private static final long DECISION_WINDOW_NS = MILLISECONDS.toNanos(100);
+
     /** Holds what three replicas admit of one user. */
     private static final int QUEUE_CAPACITY_FACTOR = 3;
 
@@ -57,6 +63,7 @@ public final class Sequencer {
     private final SpeculativeState speculative;
     private final FairQueue<QueuedRequest> queue;
     private final HardRequests hardRequests;
+    private final TimeBudget decisionBudget;
     private final QueueDelayLimit delayLimit = new QueueDelayLimit();
 
     private BiConsumer<Request, Runnable> urgentRequestGate = (request, admission) -> admission.run();
@@ -72,7 +79,10 @@ public final class Sequencer {
         pipeline = new AppendPipeline(context, clock.term());
         speculative = new SpeculativeState(context, clock, pipeline);
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
-        hardRequests = new HardRequests(context, workers, pipeline, this::resumeRequest, this::handleRequest);
+        hardRequests = new HardRequests(
+                context, workers, pipeline, this::resumeRequest, this::handleRequest, this::schedulePass);
+        decisionBudget = new TimeBudget(
+                DECISION_SHARE_DIVISOR, DECISION_WINDOW_NS, context.getLoop().getMonotonicTimeNs());
         speculative.startTerm(incarnation);
         pipeline.appendOpenBatch();
     }
@@ -212,6 +222,7 @@ public final class Sequencer {
         }
     }
 
+    /** Every attempt runs here, because telemetry that waits behind many attempts turns stale, and makes them slower. */
     private void runPass() {
         isPassScheduled = false;
         if (isClosed) {
@@ -224,7 +235,11 @@ public final class Sequencer {
                         && canDecideRequest()
                         && context.getLoop().getMonotonicTimeNs() - startNs < MAX_PASS_DURATION_NS;
                 count++) {
-            handleRequest(Objects.requireNonNull(queue.poll()));
+            if (hardRequests.hasPendingAttempt()) {
+                hardRequests.makeNextAttempt();
+            } else {
+                handleRequest(Objects.requireNonNull(queue.poll()));
+            }
         }
         pipeline.appendOpenBatch();
         if (context.getLoop().getMonotonicTimeNs() - startNs >= MAX_PASS_DURATION_NS) {
@@ -237,7 +252,7 @@ public final class Sequencer {
     }
 
     private boolean canDecideRequest() {
-        return !queue.isEmpty() && !pipeline.isFull();
+        return hardRequests.hasPendingAttempt() || (!queue.isEmpty() && !pipeline.isFull());
     }
 
     /** Shedding only at a user's turn would let the backlog of a user with several requests in each round grow. */
@@ -246,17 +261,35 @@ public final class Sequencer {
         long maxDelayMs = delayLimit.getLimitMs(nowMs);
         for (QueuedRequest request : queue.removeExpiredItems(
                 queued -> nowMs - queued.arrivalLogTimeMs() > maxDelayMs, queue.getSize() - MAX_REQUESTS_PER_PASS)) {
-            if (needsDecision(request)) {
-                shedRequest(request, "The request waited more than " + maxDelayMs + " ms at the leader");
-            }
+            shedRequest(request, "The request waited more than " + maxDelayMs + " ms at the leader");
         }
     }
 
     private void handleRequest(QueuedRequest request) {
         long nowMs = speculative.readLogTimeMs();
-        if (needsDecision(request) && !decideRequest(request, SearchAttempt.FIRST)) {
-            hardRequests.addRequest(request, nowMs);
+        if (!needsDecision(request)) {
+            return;
         }
+        if (shouldOffloadSearch(request.submission().request())) {
+            context.metrics().offloadedRequests().increment();
+            hardRequests.addRequest(request, nowMs);
+        } else if (!decideRequest(request, SearchAttempt.FIRST)) {
+            context.metrics().hardRequests().increment();
+            if (hardRequests.isFull() && !request.priority().isUrgent()) {
+                shedRequest(request, "The request needs a long search, and all workers of the leader are busy");
+            } else {
+                hardRequests.addRequest(request, nowMs);
+            }
+        }
+    }
+
+    /** A worker's hints delay a request, but save this thread up to two thirds of its work. See journal/two-tiers.md. */
+    private boolean shouldOffloadSearch(Request request) {
+        return (request instanceof Request.Command
+                        || request instanceof Request.Dispatch
+                        || request instanceof Request.ProxyCommand)
+                && decisionBudget.isExhausted(context.getLoop().getMonotonicTimeNs())
+                && hardRequests.hasSpareWorker();
     }
 
     /** Returns false after it has answered {@code request}, or has deferred it behind the request that it repeats. */
@@ -265,7 +298,6 @@ public final class Sequencer {
     }
 
     private boolean resumeRequest(QueuedRequest request, SearchAttempt attempt) {
-        schedulePass();
         return answerWithoutDeciding(request) || decideRequest(request, attempt);
     }
 
@@ -283,7 +315,9 @@ public final class Sequencer {
         return true;
     }
 
-    private void recordDecisionDuration(Duration duration) {
+    private void recordDecisionDuration(long startNs, long endNs) {
+        decisionBudget.chargeInterval(startNs, endNs);
+        Duration duration = Duration.ofNanos(endNs - startNs);
         context.metrics().decisionDuration().record(duration);
         if (duration.toMillis() > SLOW_DECISION_MS) {
             LOGGER.warn(
@@ -311,7 +345,7 @@ public final class Sequencer {
                     .accept(new OperationResult.Failed(
                             ServiceException.Kind.UNAVAILABLE, "The leader failed to decide the request; see its log"));
         } finally {
-            recordDecisionDuration(Duration.ofNanos(context.getLoop().getMonotonicTimeNs() - startNs));
+            recordDecisionDuration(startNs, context.getLoop().getMonotonicTimeNs());
         }
         return true;
     }

@@ -5,6 +5,7 @@ import io.interlock.core.state.DecisionVerifier;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.ReplicaMetrics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One thread and the copy of the state that it owns. Each method only enqueues work. */
+/** One thread and the copy of the state that it owns. Each method only enqueues work; the caller synchronizes. */
 final class StateWorker {
     private static final Logger LOGGER = LoggerFactory.getLogger(StateWorker.class);
 
@@ -24,6 +25,7 @@ final class StateWorker {
     private final BiConsumer<String, Throwable> fatalErrorHandler;
     private final AtomicInteger pendingEntryCount = new AtomicInteger();
     private final AtomicInteger pendingTaskCount = new AtomicInteger();
+    private List<Assignment> unsentEntries = new ArrayList<>();
     private @Nullable InterlockState state;
 
     /** {@code verifier} is the worker that checks {@code decision}, the one in {@code entry}; both may be null. */
@@ -51,8 +53,21 @@ final class StateWorker {
         });
     }
 
-    void applyEntries(List<Assignment> assignments) {
-        pendingEntryCount.addAndGet(assignments.size());
+    int getPendingTaskCount() {
+        return pendingTaskCount.get();
+    }
+
+    void addEntry(Assignment assignment) {
+        pendingEntryCount.incrementAndGet();
+        unsentEntries.add(assignment);
+    }
+
+    void sendEntries() {
+        if (unsentEntries.isEmpty()) {
+            return;
+        }
+        List<Assignment> assignments = unsentEntries;
+        unsentEntries = new ArrayList<>();
         enqueueWork(() -> {
             InterlockState current = Objects.requireNonNull(state);
             for (Assignment assignment : assignments) {
@@ -68,12 +83,14 @@ final class StateWorker {
         });
     }
 
-    /** Runs {@code task}, which must neither throw nor apply an entry, behind the entries that were enqueued. */
-    void runTask(Consumer<InterlockState> task) {
+    /** Runs {@code task}, which must neither throw nor apply an entry, behind the added entries, and then {@code onEnd}. */
+    void runTask(Consumer<InterlockState> task, Runnable onEnd) {
+        sendEntries();
         pendingTaskCount.incrementAndGet();
         enqueueWork(() -> {
-            pendingTaskCount.decrementAndGet();
             task.accept(Objects.requireNonNull(state));
+            pendingTaskCount.decrementAndGet();
+            onEnd.run();
         });
     }
 

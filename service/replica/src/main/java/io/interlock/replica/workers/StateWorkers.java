@@ -5,10 +5,10 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.replica.ReplicaMetrics;
-import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,15 +22,22 @@ import org.jspecify.annotations.Nullable;
 public final class StateWorkers {
     static final int MAX_PENDING_ENTRIES = 40_000;
 
+    /** A worker with fewer pending entries applies them in about a millisecond. */
+    private static final int SHORT_BACKLOG_ENTRIES = 64;
+
+    /** Among equals the first worker wins, so that its permit index stays current. */
+    private static final Comparator<StateWorker> AVAILABILITY_ORDER = Comparator.comparingInt(
+                    StateWorker::getPendingTaskCount)
+            .thenComparingInt(worker -> worker.getPendingEntryCount() / SHORT_BACKLOG_ENTRIES);
+
     private final List<StateWorker> workers;
     private final ReplicaMetrics metrics;
     private final BooleanSupplier hasRecentState;
 
-    private List<StateWorker.Assignment> unsentEntries = new ArrayList<>();
     private long decisionCount;
     private long ownTerm = -1;
 
-    /** The version that the workers reach with {@code unsentEntries}, or -1 before they have a state. */
+    /** The version that the workers reach with the added entries, or -1 before they have a state. */
     private long version = -1;
 
     /**
@@ -65,7 +72,8 @@ public final class StateWorkers {
         int pendingCount = countPendingEntries();
         if (entry.predecessorVersion() == version && pendingCount < MAX_PENDING_ENTRIES) {
             StateWorker verifier = decision == null ? null : workers.get((int) (decisionCount++ % workers.size()));
-            unsentEntries.add(new StateWorker.Assignment(entry, decision, verifier));
+            var assignment = new StateWorker.Assignment(entry, decision, verifier);
+            workers.forEach(worker -> worker.addEntry(assignment));
             version++;
             return;
         }
@@ -88,30 +96,24 @@ public final class StateWorkers {
 
     /** Hands over the added entries. One call for many entries saves the cost of waking each thread for each. */
     public synchronized void sendEntries() {
-        if (!unsentEntries.isEmpty()) {
-            List<StateWorker.Assignment> entries = unsentEntries;
-            unsentEntries = new ArrayList<>();
-            workers.forEach(worker -> worker.applyEntries(entries));
-        }
+        workers.forEach(StateWorker::sendEntries);
+    }
+
+    /** Returns false while the workers lack the state with all added entries. */
+    public synchronized boolean hasState() {
+        return version >= 0;
     }
 
     /**
-     * Runs {@code task}, which must neither throw nor apply an entry, on a state with all added entries. Returns false,
-     * and does not run it, while the workers lack that state.
+     * Runs {@code task}, which must neither throw nor apply an entry, on a state with all added entries, unless the workers
+     * lack that state. Then calls {@code onEnd} on any thread.
      */
-    public synchronized boolean submitTask(Consumer<InterlockState> task) {
-        if (version < 0) {
-            return false;
+    public synchronized void submitTask(Consumer<InterlockState> task, Runnable onEnd) {
+        if (hasState()) {
+            Collections.min(workers, AVAILABILITY_ORDER).runTask(task, onEnd);
+        } else {
+            onEnd.run();
         }
-        sendEntries();
-        // The first worker that is free takes the task, so that it never waits behind one long search.
-        AtomicBoolean isTaken = new AtomicBoolean();
-        workers.forEach(worker -> worker.runTask(state -> {
-            if (!isTaken.getAndSet(true)) {
-                task.accept(state);
-            }
-        }));
-        return true;
     }
 
     private int countPendingEntries() {
@@ -119,7 +121,7 @@ public final class StateWorkers {
         for (StateWorker worker : workers) {
             count = Math.max(count, worker.getPendingEntryCount());
         }
-        return count + unsentEntries.size();
+        return count;
     }
 
     private static @Nullable Decision findDecision(LogEntry entry) {

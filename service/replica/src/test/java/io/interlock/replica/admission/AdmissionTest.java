@@ -78,7 +78,7 @@ class AdmissionTest {
 
     @Test
     void timeBudgetLimitsAGreedyActivityToItsShare() {
-        TimeBudget budget = new TimeBudget(4, 0);
+        TimeBudget budget = new TimeBudget(4, MILLISECONDS.toNanos(10), 0);
         int usedMs = 0;
         for (long nowNs = 0; nowNs < SECONDS.toNanos(1); nowNs += MILLISECONDS.toNanos(1)) {
             if (!budget.isExhausted(nowNs)) {

@@ -75,7 +75,7 @@ public final class SimulatedReplica {
         return process;
     }
 
-    /** Returns the thread that verifies decisions and searches for hard requests. */
+    /** Returns the one thread of both workers, which verify decisions and search for hard requests. */
     public PausableExecutor getWorker() {
         return worker;
     }
@@ -141,7 +141,7 @@ public final class SimulatedReplica {
                 process,
                 diskExecutor,
                 diskExecutor,
-                List.of(worker),
+                List.of(worker, worker),
                 network,
                 new ObservedLog(process, log, observers),
                 new Archive(archiveStore),

@@ -73,7 +73,7 @@ class StateWorkersTest {
             logTick();
         }
         decideCommands(2);
-        assertThat(workers.submitTask(copy -> {})).isFalse();
+        assertThat(workers.hasState()).isFalse();
         runWorkers();
         logTick();
         decideCommands(3);
@@ -89,13 +89,13 @@ class StateWorkersTest {
         List<Long> versions = new ArrayList<>();
         hasRecentState = false;
         logTick();
-        assertThat(workers.submitTask(copy -> versions.add(copy.getVersion()))).isFalse();
+        workers.submitTask(copy -> versions.add(copy.getVersion()), () -> versions.add(-1L));
 
         hasRecentState = true;
         decideCommands(2);
-        assertThat(workers.submitTask(copy -> versions.add(copy.getVersion()))).isTrue();
+        workers.submitTask(copy -> versions.add(copy.getVersion()), () -> versions.add(-2L));
         runWorkers();
-        assertThat(versions).containsExactly(state.getVersion());
+        assertThat(versions).containsExactly(-1L, state.getVersion(), -2L);
     }
 
     private void logTick() {

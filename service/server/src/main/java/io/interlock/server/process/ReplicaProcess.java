@@ -55,7 +55,7 @@ public final class ReplicaProcess implements AutoCloseable {
     private static final int BACKGROUND_THREAD_COUNT = 6;
 
     /** Each worker has a copy of the state, and applies every entry. */
-    private static final int MAX_WORKER_COUNT = 3;
+    private static final int MAX_WORKER_COUNT = 6;
 
     private static final Executor START_UP_EXECUTOR =
             task -> Thread.ofPlatform().name("start-up").daemon().start(task);
@@ -151,7 +151,7 @@ public final class ReplicaProcess implements AutoCloseable {
         Executor encoderExecutor = createExecutor("log-encoder", 1);
         Executor backgroundExecutor = createExecutor("background", BACKGROUND_THREAD_COUNT);
         Executor queryExecutor = createExecutor("query", QueryClass.countWorkers());
-        int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, MAX_WORKER_COUNT);
+        int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() * 2 / 3, 1, MAX_WORKER_COUNT);
         List<Executor> workerThreads = Stream.generate(() -> createExecutor("worker", 1))
                 .limit(workerCount)
                 .toList();

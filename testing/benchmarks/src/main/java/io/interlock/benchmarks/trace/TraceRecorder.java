@@ -1,8 +1,5 @@
 package io.interlock.benchmarks.trace;
 
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.ints.IntSortedSet;
-import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import io.interlock.archive.History;
 import io.interlock.archive.audit.HistoryReplayer;
 import io.interlock.archive.store.RocksDbStore;
@@ -20,6 +17,8 @@ import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -128,7 +128,8 @@ public final class TraceRecorder implements Callable<Integer> {
                     lastPoint = point;
                 }
             }
-            for (int key : keys.subSet(state.getNodeKey(0), state.getNodeKey(model.getNodes().size()))) {
+            for (int key : keys.subSet(
+                    state.getNodeKey(0), state.getNodeKey(model.getNodes().size()))) {
                 int section = model.getNodeSection(key - state.getNodeKey(0));
                 List<Hold> holds = state.getHolds(section);
                 if (holds.isEmpty() != recorded.getHolds(section).isEmpty()) {

@@ -6,8 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** How much the state thread may search in one attempt to decide a request. See journal/two-tiers.md. */
 public final class SearchAttempt {
-    /** About 4 ms. A smaller request costs the state thread more with a worker's help than without. */
-    private static final long STEP_LIMIT = 40_000;
+    /** About 2 ms. */
+    private static final long STEP_LIMIT = 10_000;
+
+    /** The alternative to a longer search is a refusal. */
+    private static final long LAST_STEP_LIMIT = 40_000;
 
     /** Limits all work, that of the kernel and the texts included. */
     public static final SearchAttempt FIRST = new SearchAttempt(null, false);
@@ -30,7 +33,10 @@ public final class SearchAttempt {
         try {
             return hints == null
                     ? workspace.getWorkMeter().runWithin(STEP_LIMIT, check)
-                    : workspace.runWith(new HintedSolver(hints, STEP_LIMIT, isLast), Long.MAX_VALUE, check);
+                    : workspace.runWith(
+                            new HintedSolver(hints, isLast ? LAST_STEP_LIMIT : STEP_LIMIT, isLast),
+                            Long.MAX_VALUE,
+                            check);
         } catch (WorkMeter.LimitExceededException | HintedSolver.MissingHintException e) {
             return null;
         }
