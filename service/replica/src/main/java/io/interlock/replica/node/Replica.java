@@ -147,6 +147,11 @@ public final class Replica implements LogListener {
         });
     }
 
+    /** Returns how often this process has attempted to decide a request. Thread-safe. */
+    public long countOwnDecisions() {
+        return context.metrics().decisionDuration().count();
+    }
+
     public ReplicaService getService() {
         return service;
     }

@@ -13,6 +13,7 @@ import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.protocol.http.Problem;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaStatus;
+import io.interlock.replica.node.Replica;
 import io.interlock.replica.peer.PeerMessage;
 import java.time.Duration;
 import java.util.Map;
@@ -38,26 +39,37 @@ public final class ProcessWarmUp {
     private static final Duration FRESHNESS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+    /** After this many, real requests warm a leader up, and synthetic ones would only delay them. */
+    private static final long LOADED_DECISION_COUNT = 30;
+
     private ProcessWarmUp() {}
 
-    /** Returns at once. {@code completionHandler} also runs after a failure, which only leaves the replica slower. */
-    public static void startAfterRecovery(ReplicaService service, Runnable completionHandler) {
+    /** Returns at once. {@code replica} is warming up until the end or a failure, which only leaves it slower. */
+    public static void startAfterRecovery(Replica replica) {
         Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             preloadCodecs();
-            waitUntilFresh(service, QUORUM_TIMEOUT, FRESHNESS_TIMEOUT);
-            long startNs = System.nanoTime();
-            try {
-                Map<Outcome, Integer> countByOutcome = new CommandPathWarmUp()
-                        .exerciseCommandPath(Duration.ofMillis(Long.getLong(DURATION_PROPERTY, DEFAULT_DURATION_MS)));
-                LOGGER.info(
-                        "Warmed up in {} ms with the decisions {}",
-                        NANOSECONDS.toMillis(System.nanoTime() - startNs),
-                        countByOutcome);
-            } catch (RuntimeException e) {
-                LOGGER.warn("The warm-up ended early: {}", e.toString());
+            waitUntilFresh(replica.getService(), QUORUM_TIMEOUT, FRESHNESS_TIMEOUT);
+            if (replica.countOwnDecisions() < LOADED_DECISION_COUNT) {
+                exerciseCommandPath();
+            } else {
+                LOGGER.info("Skipping the warm-up, because this replica already leads under load");
             }
-            completionHandler.run();
+            replica.setWarmingUp(false);
         });
+    }
+
+    private static void exerciseCommandPath() {
+        long startNs = System.nanoTime();
+        try {
+            Map<Outcome, Integer> countByOutcome = new CommandPathWarmUp()
+                    .exerciseCommandPath(Duration.ofMillis(Long.getLong(DURATION_PROPERTY, DEFAULT_DURATION_MS)));
+            LOGGER.info(
+                    "Warmed up in {} ms with the decisions {}",
+                    NANOSECONDS.toMillis(System.nanoTime() - startNs),
+                    countByOutcome);
+        } catch (RuntimeException e) {
+            LOGGER.warn("The warm-up ended early: {}", e.toString());
+        }
     }
 
     private static void preloadCodecs() {
