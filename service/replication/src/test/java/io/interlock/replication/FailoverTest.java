@@ -74,6 +74,29 @@ class FailoverTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"KILL", "PAUSE"})
+    void prefersASuccessorThatHasNotJustRestarted(LeaderFault fault) {
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            SimulatedLogCluster cluster = new SimulatedLogCluster(seed, seed % 2 == 0 ? 3 : 5).startAll();
+            cluster.loadBatchSize = 0;
+            String restartedId = cluster.listFollowers().getFirst().id;
+            cluster.crashReplica(restartedId);
+            cluster.runForMs(20_000);
+            cluster.startReplica(restartedId);
+            cluster.runForMs(1_000 + seed);
+            int leaderCount = cluster.history.getLeaderCount();
+
+            fault.injector.accept(cluster, cluster.getLeader());
+            long gapMs = cluster.waitUntil(() -> cluster.history.getLeaderCount() > leaderCount);
+
+            assertThat(cluster.replicas.get(restartedId).leaderTerm)
+                    .as("term that the restarted replica of seed %d leads", seed)
+                    .isZero();
+            assertThat(gapMs).as("gap of seed %d", seed).isLessThanOrEqualTo(fault.maxGapMs);
+        }
+    }
+
     @Test
     void keepsTheLeaderWhileAFollowerFailsAndReturns() {
         SimulatedLogCluster cluster = new SimulatedLogCluster(1, 3).startAll();

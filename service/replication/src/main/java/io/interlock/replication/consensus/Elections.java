@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects the loss of the leader and runs campaigns. Every eligible replica starts a pre-vote as soon as it loses the
  * leader. Instead of random delays, a tie between equal logs goes to the lowest replica id, so that the usual election
- * takes two round trips and one sync on each side.
+ * takes two round trips and one sync on each side. A replica that has recently joined a running cluster starts later,
+ * because its code is not compiled yet.
  */
 final class Elections {
     private static final Logger LOGGER = LoggerFactory.getLogger(Elections.class);
@@ -39,6 +40,8 @@ final class Elections {
     private boolean isLeaderImpaired;
     private long silentLeaderTicks;
     private long leaderlessTicks;
+    private int recentJoinTicks;
+    private int candidacyDelayTicks;
     private int backoffTicks;
     private int backoffExponent;
 
@@ -71,6 +74,8 @@ final class Elections {
     }
 
     void onTick() {
+        boolean isJoining = quorums.isSelfSuspect() && quorums.isTrustedMajority(Peer::isResponsive);
+        recentJoinTicks = isJoining ? Ticks.RECENT_JOIN_PERIOD : Math.max(0, recentJoinTicks - 1);
         if (raft.isLeader()) {
             onLeaderContact();
         } else if (raft.getLeader() != null) {
@@ -108,6 +113,7 @@ final class Elections {
     void onLeaderLost(String reason) {
         MemberId leader = raft.getLeader();
         raft.becomeFollower(raft.getTerm());
+        candidacyDelayTicks = Math.ceilDiv(Ticks.RECENT_JOIN_DELAY * recentJoinTicks, Ticks.RECENT_JOIN_PERIOD);
         requestPreVotes();
         LOGGER.info("{} lost the leader {}: {}", raft.getSelf(), leader, reason);
     }
@@ -135,6 +141,10 @@ final class Elections {
         } else if (raft.getTerm() > previousTerm) {
             // The candidate can win without this vote. Its voters know no leader yet, and would grant a pre-vote.
             onLaterTerm(raft.getTerm());
+        } else if (candidacyDelayTicks > 0 && raft.getLeader() == null) {
+            // The candidate lacks entries, so this replica may be the only one that can win.
+            candidacyDelayTicks = 0;
+            requestPreVotes();
         }
         if (vote.isPreVote()) {
             candidate.sendMessage(vote);
@@ -161,7 +171,7 @@ final class Elections {
     }
 
     private void requestPreVotes() {
-        if (backoffTicks > 0) {
+        if (backoffTicks > 0 || leaderlessTicks < candidacyDelayTicks) {
             return;
         }
         if (!isEligible()) {

@@ -25,6 +25,11 @@ public final class Ticks {
     /** How long a suspect replica without a leader leaves the election to a majority that is not suspect. */
     public static final int SUSPECT_CANDIDACY_DELAY = 4 * ELECTION_TIMEOUT;
 
+    /** How long a replica that has joined a running cluster leaves elections to others. The delay falls to 0 meanwhile. */
+    public static final int RECENT_JOIN_PERIOD = 12_000;
+
+    public static final int RECENT_JOIN_DELAY = 6;
+
     /** How long a leader continues while no responsive quorum follows it. No election waits for this. */
     public static final int QUORUM_TIMEOUT = 30;
 
