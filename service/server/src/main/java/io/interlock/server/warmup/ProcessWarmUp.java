@@ -18,7 +18,7 @@ import io.interlock.replica.peer.PeerMessage;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,14 +33,11 @@ public final class ProcessWarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProcessWarmUp.class);
     private static final long DEFAULT_DURATION_MS = 3_000;
     private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
-    /** Restarted gateways send their setups first, so the first station takes longer than each further one. */
-    private static final Duration FIRST_STATION_TIMEOUT = Duration.ofSeconds(3);
-
-    private static final Duration FRESHNESS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration FRESHNESS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     /** After this many, real requests warm a leader up, and synthetic ones would only delay them. */
-    private static final long LOADED_DECISION_COUNT = 30;
+    private static final long LOADED_DECISION_COUNT = 10;
 
     private ProcessWarmUp() {}
 
@@ -78,23 +75,15 @@ public final class ProcessWarmUp {
         CodecPreloader.preloadJsonTypes(Request.class, Resource.class, Problem.class);
     }
 
-    /** Waits until all stations are fresh, or no further one has become fresh for {@code freshnessTimeout}. */
+    /** In a storm some stations are never fresh, so this waits for the whole {@code freshnessTimeout}. */
     static void waitUntilFresh(ReplicaService service, Duration quorumTimeout, Duration freshnessTimeout) {
-        waitUntil(() -> service.getStatus().hasQuorum(), quorumTimeout);
-        waitUntil(() -> service.getStatus().freshStationCount() > 0, FIRST_STATION_TIMEOUT);
-        int previousCount = -1;
-        ReplicaStatus status = service.getStatus();
-        while (status.freshStationCount() > previousCount && status.freshStationCount() < status.stationCount()) {
-            int count = status.freshStationCount();
-            waitUntil(() -> service.getStatus().freshStationCount() > count, freshnessTimeout);
-            previousCount = count;
-            status = service.getStatus();
-        }
+        waitUntil(service, ReplicaStatus::hasQuorum, quorumTimeout);
+        waitUntil(service, status -> status.freshStationCount() >= Math.max(1, status.stationCount()), freshnessTimeout);
     }
 
-    private static void waitUntil(BooleanSupplier condition, Duration timeout) {
+    private static void waitUntil(ReplicaService service, Predicate<ReplicaStatus> condition, Duration timeout) {
         long startNs = System.nanoTime();
-        while (!condition.getAsBoolean() && System.nanoTime() - startNs < timeout.toNanos()) {
+        while (!condition.test(service.getStatus()) && System.nanoTime() - startNs < timeout.toNanos()) {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
     }
