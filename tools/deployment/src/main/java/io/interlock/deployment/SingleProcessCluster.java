@@ -14,13 +14,14 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * A cluster in this JVM, with real sockets, TLS and files, to train an {@link AotCache}. Its simulated field runs in a
  * child process, because a service loads every class of the cache.
  */
-final class SingleProcessCluster implements AutoCloseable {
+public final class SingleProcessCluster implements AutoCloseable {
 
     private static final int UPDATE_RATE = 5_000;
 
@@ -36,7 +37,7 @@ final class SingleProcessCluster implements AutoCloseable {
     private final ClusterFile clusterFile;
 
     /** Creates the files in {@code root}, and returns once all replicas are ready. */
-    SingleProcessCluster(Path root, ModelDefinition model) {
+    public SingleProcessCluster(Path root, ModelDefinition model) {
         directory = new DeploymentDirectory(root.toAbsolutePath());
         deployment = LocalDeployment.createDeployment(
                 LocalClusterOptions.of(directory.getModelFile(), root)
@@ -59,14 +60,17 @@ final class SingleProcessCluster implements AutoCloseable {
         replicas.keySet().forEach(this::waitUntilReady);
     }
 
-    ClusterFile getClusterFile() {
+    public ClusterFile getClusterFile() {
         return clusterFile;
     }
 
-    /** Stops all replicas one by one, and returns once they listen again. */
-    void restartReplicas() {
-        replicas.values().forEach(ReplicaProcess::close);
-        deployment.replicas().forEach(this::startReplica);
+    /** Returns once the replica has replayed its log and is ready again. */
+    public void restartReplica(String replicaId) {
+        Objects.requireNonNull(replicas.remove(replicaId)).close();
+        deployment.replicas().stream()
+                .filter(host -> host.id().equals(replicaId))
+                .forEach(this::startReplica);
+        waitUntilReady(replicaId);
     }
 
     private void waitUntilReady(String replicaId) {

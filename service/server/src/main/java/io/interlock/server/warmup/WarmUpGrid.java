@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A ring of double-busbar stations with sources, loads and spare bays. */
-final class WarmUpGrid {
+public final class WarmUpGrid {
     private static final int STATION_COUNT = 6;
     private static final int NOMINAL_KV = 132;
 
@@ -29,7 +29,7 @@ final class WarmUpGrid {
 
     private WarmUpGrid() {}
 
-    static ModelDefinition createModel() {
+    public static ModelDefinition createModel() {
         WarmUpGrid grid = new WarmUpGrid();
         for (int index = 0; index < STATION_COUNT; index++) {
             grid.addStation(
