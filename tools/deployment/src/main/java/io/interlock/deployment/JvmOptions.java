@@ -40,8 +40,9 @@ final class JvmOptions {
             """;
 
     /**
-     * With the default inlining limits, the optimizing compiler occupies a core for the first minutes of a storm. Its
-     * threads exist from the start, so that {@link CompilerPriority} finds them all.
+     * With the default inlining limits, the optimizing compiler occupies a core for the first minutes of a storm, and a
+     * restarted replica interprets for seconds behind the queue of the one C1 thread. The threads exist from the
+     * start, so that {@link CompilerPriority} finds them all.
      */
     private static final String COMPILER_OPTIONS = """
             -XX:-UseDynamicNumberOfCompilerThreads
@@ -49,6 +50,8 @@ final class JvmOptions {
             -XX:FreqInlineSize=70
             -XX:MaxRecursiveInlineLevel=0
             -XX:MaxInlineLevel=6
+            -XX:C1MaxInlineSize=12
+            -XX:C1MaxInlineLevel=3
             """;
 
     /**

@@ -78,7 +78,8 @@ public final class ProcessWarmUp {
     /** In a storm some stations are never fresh, so this waits for the whole {@code freshnessTimeout}. */
     static void waitUntilFresh(ReplicaService service, Duration quorumTimeout, Duration freshnessTimeout) {
         waitUntil(service, ReplicaStatus::hasQuorum, quorumTimeout);
-        waitUntil(service, status -> status.freshStationCount() >= Math.max(1, status.stationCount()), freshnessTimeout);
+        waitUntil(
+                service, status -> status.freshStationCount() >= Math.max(1, status.stationCount()), freshnessTimeout);
     }
 
     private static void waitUntil(ReplicaService service, Predicate<ReplicaStatus> condition, Duration timeout) {
