@@ -371,7 +371,10 @@ a point that was known between two such contradictions, which the record cannot 
 `OPENING_EXCEPTION` accepts a SCADA opening that missed its 2 s delivery deadline during a fault, and now also during the 5 s of recovery
 after it, as `ANSWER_TIME` does, but only if the reason names that deadline. On an overloaded machine, a leader that had just restarted took that long, and its refusal said so.
 On 2 cores, 9 openings missed that deadline without a fault, while the median answer took 1.6 s; two of them after only 1 s, because a stalled proxy dates a frame to the start of its stall. That made `OPENING_EXCEPTION` a timed test, although the
-brief lets an overloaded service refuse. Such a refusal now passes if the SCADA's confirmation was itself late, and a late select fails `ANSWER_TIME` instead.
+brief lets an overloaded service refuse. Such a refusal now passes if the SCADA's confirmation was itself late, which fails `ANSWER_TIME` instead. That row now also times executes.
 The harness had also kept a leader timeout of 50 ms there, with eight elections in a minute. It now takes the default of `up`.
+
+The storm and the faults both wrote a station's flag `silent`, so the storm ended a silence that the record gave 5 s, and `FRESH_READINGS` reported
+three readings that were really 38 ms old. Faults now silence a station by a long lag, which the storm does not touch.
 
 `FaultRunTest` still has `--planned-outages`, and asserts neither time.

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Checks that each command, dispatch and SCADA select is decided within 250 ms, retries included. For the Java client,
+ * Checks that each command and dispatch, also of a SCADA, is decided within 250 ms, retries included. For the Java client,
  * only a partition, the loss of a majority or overload excuses a late answer, until the recovery is due. The other
  * clients have no fast failover, so for them every fault does.
  */
@@ -71,15 +71,15 @@ record AnswerTimeCheck(ClientHistory clients, Report report) {
                 .values()
                 .stream()
                 .map(AnswerTimeCheck::mergeAttempts);
-        Stream<TimedRequest> selects = clients.listObservations(ScadaCommand.class).stream()
-                .filter(command -> command.step().equals("SELECT")
+        Stream<TimedRequest> scadaRequests = clients.listObservations(ScadaCommand.class).stream()
+                .filter(command -> !command.step().equals("DESELECT")
                         && (command.hasPositiveConfirmation() || command.hasNegativeConfirmation()))
-                .map(select -> new TimedRequest(
-                        select.formatRequestKey(),
-                        select.sendNs(),
-                        (select.receiveNs() - select.sendNs()) / 1e6,
+                .map(command -> new TimedRequest(
+                        command.formatRequestKey(),
+                        command.sendNs(),
+                        (command.receiveNs() - command.sendNs()) / 1e6,
                         false));
-        return Stream.concat(httpRequests, selects)
+        return Stream.concat(httpRequests, scadaRequests)
                 .sorted(Comparator.comparingDouble(TimedRequest::latencyMs).reversed())
                 .toList();
     }

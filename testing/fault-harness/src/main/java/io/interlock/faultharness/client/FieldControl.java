@@ -15,14 +15,15 @@ import java.util.function.Consumer;
 
 /** Calls the simulator's control API. */
 public final class FieldControl {
+    /** A lag that outlasts any fault. The flag {@code silent} belongs to the storm, which would end a fault's silence early. */
+    public static final long SILENCE_LAG_MS = 3_600_000;
+
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
 
     private final HttpTransport transport;
     private final String url;
     private final String token;
-    private final Map<String, List<Impairment>> impairmentsByStation = new ConcurrentHashMap<>();
-
-    private record Impairment(boolean isSilent, long lagMs) {}
+    private final Map<String, List<Long>> lagsMsByStation = new ConcurrentHashMap<>();
 
     public FieldControl(JsonNode clusterFile, HttpTransport transport) {
         this.transport = transport;
@@ -50,29 +51,22 @@ public final class FieldControl {
                 "PUT", "/devices/" + encodeId(device), JsonFiles.createObject().put("chatterPeriodMs", periodMs));
     }
 
-    /** Runs {@code action} while {@code station} is silent or lags. The end of one impairment does not end another. */
-    public void runWithImpairment(String station, boolean isSilent, long lagMs, Runnable action) {
-        Impairment impairment = new Impairment(isSilent, lagMs);
-        updateImpairments(station, impairments -> impairments.add(impairment));
+    /** Runs {@code action} while {@code station} lags. The end of one lag does not end another. */
+    public void runWithLag(String station, long lagMs, Runnable action) {
+        updateLags(station, lagsMs -> lagsMs.add(lagMs));
         action.run();
-        updateImpairments(station, impairments -> impairments.remove(impairment));
+        updateLags(station, lagsMs -> lagsMs.remove(Long.valueOf(lagMs)));
     }
 
-    private void updateImpairments(String station, Consumer<List<Impairment>> change) {
-        List<Impairment> impairments = impairmentsByStation.computeIfAbsent(station, key -> new ArrayList<>());
-        synchronized (impairments) {
-            change.accept(impairments);
+    private void updateLags(String station, Consumer<List<Long>> change) {
+        List<Long> lagsMs = lagsMsByStation.computeIfAbsent(station, key -> new ArrayList<>());
+        synchronized (lagsMs) {
+            change.accept(lagsMs);
+            long longestMs = lagsMs.stream().reduce(0L, Math::max);
             sendRequest(
                     "PUT",
                     "/stations/" + encodeId(station),
-                    JsonFiles.createObject()
-                            .put("silent", impairments.stream().anyMatch(Impairment::isSilent))
-                            .put(
-                                    "lagMs",
-                                    impairments.stream()
-                                            .mapToLong(Impairment::lagMs)
-                                            .max()
-                                            .orElse(0)));
+                    JsonFiles.createObject().put("lagMs", longestMs));
         }
     }
 

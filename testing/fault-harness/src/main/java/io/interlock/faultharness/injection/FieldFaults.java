@@ -19,7 +19,7 @@ record FieldFaults(FaultContext context) {
         long delayMs = isSilent ? IMPAIRMENT_MS : context.pickElement(List.of(2_200, 3_000));
         WorkloadContext.runConcurrently(
                 stations,
-                station -> getField().runWithImpairment(station, isSilent, isSilent ? 0 : delayMs, () -> {
+                station -> getField().runWithLag(station, isSilent ? FieldControl.SILENCE_LAG_MS : delayMs, () -> {
                     long startNs = System.nanoTime();
                     Timing.sleepMs(IMPAIRMENT_MS);
                     context.shared()

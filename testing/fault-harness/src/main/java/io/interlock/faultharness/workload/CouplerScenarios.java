@@ -1,6 +1,7 @@
 package io.interlock.faultharness.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.interlock.faultharness.client.FieldControl;
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.recording.Timing;
 import java.util.List;
@@ -41,13 +42,14 @@ record CouplerScenarios(WorkloadContext context) {
                             if (context.random().nextBoolean()) {
                                 holder.dispatchPermit(permitId);
                             }
-                            context.field().runWithImpairment(transfer.coupler().station(), true, 0, () -> {
-                                for (int second = 0;
-                                        second < SILENCE_SECONDS && !requestOpening(transfer.coupler());
-                                        second++) {
-                                    Timing.sleepMs(1_000);
-                                }
-                            });
+                            context.field()
+                                    .runWithLag(transfer.coupler().station(), FieldControl.SILENCE_LAG_MS, () -> {
+                                        for (int second = 0;
+                                                second < SILENCE_SECONDS && !requestOpening(transfer.coupler());
+                                                second++) {
+                                            Timing.sleepMs(1_000);
+                                        }
+                                    });
                             holder.dispatchPermit(permitId);
                         }));
     }

@@ -173,12 +173,12 @@ final class ScriptedRecord {
         logAndAnswer(time, createDecision(outcome, device, permitId));
     }
 
-    /** Adds the SCADA's execute of a close and its dispatch. The confirmation follows after 1 s. */
+    /** Adds the SCADA's execute of a close and its dispatch. The confirmation follows after 0.2 s. */
     void dispatchScadaClose(double time, String device, String permitId, String confirmation) {
         logDecision(createDecision("DISPATCHED", device, permitId)
                 .put("user", ScadaCommand.USER)
                 .put("requestId", permitId));
-        addObservation(new ScadaCommand(permitId, "EXECUTE", toNanos(time), toNanos(time + 1), confirmation));
+        addObservation(new ScadaCommand(permitId, "EXECUTE", toNanos(time), toNanos(time + 0.2), confirmation));
     }
 
     void logAndAnswer(double time, ObjectNode decision) {
