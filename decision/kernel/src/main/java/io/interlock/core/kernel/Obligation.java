@@ -23,7 +23,7 @@ final class Obligation {
     @Nullable
     Support support;
 
-    /** Whether the latest search for a support failed. */
+    /** Whether the latest search for a support failed, and was not just the short one of a renewal. */
     boolean hasFailedSearch;
 
     Obligation(OutstandingCommand permit, SwitchMovement movement, Category category) {

@@ -103,7 +103,7 @@ final class PermitIndex {
     /** Returns whether {@code obligation} is proven on {@code facts}, and keeps the support for later commands. */
     boolean proveObligation(Obligation obligation, Claim.Kind kind, Facts facts, ClaimChecker checker) {
         Support support = checker.findSupport(obligation.createClaim(kind, facts));
-        obligation.hasFailedSearch = support == null;
+        obligation.hasFailedSearch = support == null && kind != Claim.Kind.PERMIT_PASSES;
         if (support != null) {
             cache.putSupport(obligation.permit.command(), obligation.category.getNumber(), support);
             adoptSupport(obligation, facts);

@@ -60,9 +60,12 @@ public class NetworkState {
     public NetworkState(GridModel model) {
         this.model = model;
         featureIndex = new FeatureIndex(model);
-        retainedReadings = new RetainedReadings(new Int2ObjectLinkedOpenHashMap<>(), this::updatePoint);
         readings = new byte[model.getPoints().size()];
         statuses = new byte[readings.length + model.getNodes().size() + 1];
+        retainedReadings = new RetainedReadings(
+                new Int2ObjectLinkedOpenHashMap<>(),
+                new long[statuses.length / Support.BLOCK_SIZE + 1],
+                this::updatePoint);
         Arrays.fill(readings, (byte) Reading.NEVER_REPORTED.ordinal());
         Arrays.fill(statuses, 0, readings.length, (byte) Status.UNKNOWN);
     }

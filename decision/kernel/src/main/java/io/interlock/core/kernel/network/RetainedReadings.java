@@ -16,19 +16,24 @@ public final class RetainedReadings {
     /** In ascending order of {@link RetainedReading#lossVersion}. */
     private final Int2ObjectLinkedOpenHashMap<RetainedReading> entriesByPoint;
 
+    /** For each block of points, a bound on its loss versions. Most silent stations fell silent before a permit's check. */
+    private final long[] maxLossVersions;
+
     private final IntConsumer listener;
 
     /** {@code point} read {@code reading} until the log entry {@code lossVersion} made it unknown. */
     public record RetainedReading(int point, Reading reading, long lossVersion) {}
 
     /** {@code listener} gets each point whose value may be added or discarded without a change of its effective reading. */
-    RetainedReadings(Int2ObjectLinkedOpenHashMap<RetainedReading> entriesByPoint, IntConsumer listener) {
+    RetainedReadings(
+            Int2ObjectLinkedOpenHashMap<RetainedReading> entriesByPoint, long[] maxLossVersions, IntConsumer listener) {
+        this.maxLossVersions = maxLossVersions;
         this.entriesByPoint = entriesByPoint;
         this.listener = listener;
     }
 
     RetainedReadings copyWithListener(IntConsumer newListener) {
-        return new RetainedReadings(entriesByPoint.clone(), newListener);
+        return new RetainedReadings(entriesByPoint.clone(), maxLossVersions.clone(), newListener);
     }
 
     /** Records that the effective reading of {@code point} changed at {@code version}. */
@@ -52,12 +57,15 @@ public final class RetainedReadings {
     /** {@code entry} must not be older than any other. */
     public void addEntry(RetainedReading entry) {
         entriesByPoint.putAndMoveToLast(entry.point(), entry);
+        int block = entry.point() / Support.BLOCK_SIZE;
+        maxLossVersions[block] = Math.max(maxLossVersions[block], entry.lossVersion());
         listener.accept(entry.point());
     }
 
     /** Returns the value of the unknown {@code point} for a permit with {@code checkVersion}, or null. */
     public @Nullable Reading findReading(int point, long checkVersion) {
-        RetainedReading entry = entriesByPoint.get(point);
+        RetainedReading entry =
+                maxLossVersions[point / Support.BLOCK_SIZE] > checkVersion ? entriesByPoint.get(point) : null;
         return entry != null && entry.lossVersion() > checkVersion ? entry.reading() : null;
     }
 

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 
 /**
  * What the check of a proof needed from its {@link Facts}: for some keys, a <em>requirement</em>, which has one bit for
@@ -34,10 +35,10 @@ public final class Support {
             return IntLists.unmodifiable(keys);
         }
 
-        /** Of the reads from {@code firstIndex} on, those with {@code requirement} turned out not to matter. */
-        public void discardReads(int firstIndex, int requirement) {
-            for (int index = firstIndex; index < keys.size(); index++) {
-                if (requirements.getInt(index) == requirement) {
+        /** Of the reads from {@code firstIndex} to before {@code endIndex}, those whose requirement {@code isNeedless} do not matter. */
+        public void discardReads(int firstIndex, int endIndex, IntPredicate isNeedless) {
+            for (int index = firstIndex; index < endIndex; index++) {
+                if (isNeedless.test(requirements.getInt(index))) {
                     requirements.set(index, ANY_STATUS);
                 }
             }

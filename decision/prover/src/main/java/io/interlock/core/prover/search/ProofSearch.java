@@ -227,7 +227,7 @@ public final class ProofSearch implements Prover {
                 workspace,
                 claim.kind() == Claim.Kind.NO_CONFLICT
                         ? Math.max(remainingConflictSteps / 4, stepLimit / 256)
-                        : Math.min(remainingConflictSteps, SHORT_SEARCH_STEPS / 4));
+                        : Math.min(remainingConflictSteps, SHORT_SEARCH_STEPS));
         Solution solution = solveWithin(claim.formula(), claim.facts(), budget);
         remainingConflictSteps -= budget.getUsedSteps();
         return solution;
