@@ -22,7 +22,6 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +30,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +40,7 @@ final class ConflictCheck {
     private final SwitchMovement movement;
     private final ClaimChecker checker;
     private final PermitIndex index;
-    private final Map<Exposure, Optional<IntList>> regions = new HashMap<>();
+    private final ExposedRegions regions;
     private final Map<Condition, Boolean> conditions = new EnumMap<>(Condition.class);
 
     ConflictCheck(RuleCheck rules, PermitIndex index) {
@@ -50,6 +48,7 @@ final class ConflictCheck {
         this.index = index;
         movement = rules.movement();
         checker = rules.checker();
+        regions = new ExposedRegions(movement, rules.facts(), checker, new HashMap<>(), new HashMap<>());
     }
 
     /** Returns the claims without a proof. It omits some only after one that refuses the movement. */
@@ -102,42 +101,23 @@ final class ConflictCheck {
                 : Long.MAX_VALUE;
     }
 
-    private void addExposed(Category category, Int2ObjectMap<Set<Obligation>> unproven, Set<Obligation> candidates) {
+    private void addExposed(Category category, Int2ObjectMap<List<Obligation>> unproven, Set<Obligation> candidates) {
         // The state rules cost more than the regions, which are usually empty.
         if (unproven.isEmpty()
                 || (getCondition(category) != Condition.VIOLATES_STATE_RULE && !countsConflict(category))) {
             return;
         }
-        IntList nodes = findExposedNodes(category);
+        IntList nodes = regions.findNodes(category);
         if (nodes == null) {
             unproven.values().forEach(candidates::addAll);
         } else {
-            nodes.forEach(node -> candidates.addAll(unproven.getOrDefault(node, Set.of())));
+            nodes.forEach(node -> candidates.addAll(unproven.getOrDefault(node, List.of())));
         }
-    }
-
-    /** Returns the nodes of which an exposed permit has one as a terminal, or null if any permit may be exposed. */
-    private @Nullable IntList findExposedNodes(Category category) {
-        List<Exposure> exposures =
-                movement.isClose() ? Exposure.listForClose(category) : Exposure.listForOpen(category);
-        if (exposures == null) {
-            return null;
-        }
-        IntList nodes = new IntArrayList();
-        for (Exposure exposure : exposures) {
-            Optional<IntList> region =
-                    regions.computeIfAbsent(exposure, new ExposedRegions(movement, rules.facts(), checker)::findNodes);
-            if (region.isEmpty()) {
-                return null;
-            }
-            nodes.addAll(region.get());
-        }
-        return nodes;
     }
 
     /** The regions omit gains that the table does not count. A verdict must not depend on whether a support found the permit. */
     private boolean isExposed(Obligation obligation) {
-        IntList nodes = findExposedNodes(obligation.category);
+        IntList nodes = regions.findNodes(obligation.category);
         return nodes == null || obligation.movement.getTerminals().intStream().anyMatch(nodes::contains);
     }
 

@@ -6,6 +6,7 @@ import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.NONE;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
+import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.kernel.Exposure.Extent;
 import io.interlock.core.kernel.logic.Barrier;
@@ -22,22 +23,50 @@ import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, from the device of one movement, the nodes at which a permit has an {@link Exposure} to it.
  *
  * @param facts the current ones, whose worlds include those of all retained readings
+ * @param regions the results so far, which are empty if any permit may be exposed
+ * @param sides the same for the searches from one terminal, which several exposures share
  */
-record ExposedRegions(SwitchMovement movement, Facts facts, ClaimChecker checker) {
+record ExposedRegions(
+        SwitchMovement movement,
+        Facts facts,
+        ClaimChecker checker,
+        Map<Exposure, Optional<IntList>> regions,
+        Map<Side, Optional<IntList>> sides) {
     /** The steps for a region before and after the prover has tried to show that it is empty. */
     private static final int SHORT_STEP_LIMIT = 48;
 
     private static final int LONG_STEP_LIMIT = 1_024;
 
-    /** Returns the nodes of which an exposed permit has one as a terminal, or nothing if any permit may be exposed. */
-    Optional<IntList> findNodes(Exposure exposure) {
+    /** What {@code start} reaches in {@code frame} without {@code otherTerminal} and {@code lacking}. */
+    record Side(Frame frame, int start, int otherTerminal, int lacking, int stepLimit) {}
+
+    /** Returns the nodes of which an exposed permit has one as a terminal, or null if any permit may be exposed. */
+    @Nullable
+    IntList findNodes(Category category) {
+        List<Exposure> exposures =
+                movement.isClose() ? Exposure.listForClose(category) : Exposure.listForOpen(category);
+        if (exposures == null
+                || exposures.stream()
+                        .anyMatch(way ->
+                                regions.computeIfAbsent(way, this::findRegion).isEmpty())) {
+            return null;
+        }
+        IntList nodes = new IntArrayList();
+        exposures.forEach(way -> nodes.addAll(requireNonNull(regions.get(way)).orElseThrow()));
+        return nodes;
+    }
+
+    private Optional<IntList> findRegion(Exposure exposure) {
         IntList nodes = new IntArrayList();
         boolean isBounded = movement.isEarthingSwitch()
                 ? !movement.isClose() || (exposure.supplied() & EARTH) == 0 || addSide(exposure, true, nodes)
@@ -77,19 +106,25 @@ record ExposedRegions(SwitchMovement movement, Facts facts, ClaimChecker checker
         // A small network needs no lemma, but only there can a test compare it with an exhaustive oracle.
         int shortLimit = Math.min(SHORT_STEP_LIMIT, facts.getModel().getNodes().size() / 8);
         for (int limit : new int[] {shortLimit, LONG_STEP_LIMIT}) {
-            IntList side = checker.traversal()
-                    .listRegion(facts, open, near, new Barrier(exposure.lacking(), IntSet.of(far)), limit);
-            if (side == null && exposure.extent() == Extent.BOTH_SIDES) {
-                side = checker.traversal().listRegion(facts, open, far, new Barrier(NONE, IntSet.of(near)), limit);
+            Optional<IntList> side =
+                    sides.computeIfAbsent(new Side(open, near, far, exposure.lacking(), limit), this::listSide);
+            if (side.isEmpty() && exposure.extent() == Extent.BOTH_SIDES) {
+                side = sides.computeIfAbsent(new Side(open, far, near, NONE, limit), this::listSide);
             }
-            if (side != null) {
-                nodes.addAll(side);
+            if (side.isPresent()) {
+                nodes.addAll(side.get());
                 return true;
             } else if (limit == shortLimit && checker.isLemmaProven(defineSides(exposure, open, near, far), facts)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private Optional<IntList> listSide(Side side) {
+        Barrier barrier = new Barrier(side.lacking(), IntSet.of(side.otherTerminal()));
+        return Optional.ofNullable(
+                checker.traversal().listRegion(facts, side.frame(), side.start(), barrier, side.stepLimit()));
     }
 
     /** Returns what {@code exposure} says about the two sides alone. */

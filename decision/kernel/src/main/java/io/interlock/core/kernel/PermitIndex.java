@@ -43,8 +43,8 @@ final class PermitIndex {
     private final SupportCache cache;
     private final NetworkState state;
     private final Int2ObjectMap<List<Obligation>> obligationsByDevice = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<Set<Obligation>> watchedByBlock = new Int2ObjectOpenHashMap<>();
-    private final Map<Category, Int2ObjectMap<Set<Obligation>>> unprovenByCategoryAndNode = new LinkedHashMap<>();
+    private final Int2ObjectMap<List<Obligation>> watchedByBlock = new Int2ObjectOpenHashMap<>();
+    private final Map<Category, Int2ObjectMap<List<Obligation>>> unprovenByCategoryAndNode = new LinkedHashMap<>();
     private final Map<List<?>, List<Category>> categoriesByPermitKind = new HashMap<>();
 
     /** The obligations without a support, for which none has been searched yet. */
@@ -86,12 +86,12 @@ final class PermitIndex {
     }
 
     /** Returns the watched obligations whose support may have {@code key}. */
-    Set<Obligation> getWatchers(int key) {
-        return watchedByBlock.getOrDefault(key / Support.BLOCK_SIZE, Set.of());
+    List<Obligation> getWatchers(int key) {
+        return watchedByBlock.getOrDefault(key / Support.BLOCK_SIZE, List.of());
     }
 
     /** Returns the unproven obligations of each category, by their terminals. */
-    Map<Category, Int2ObjectMap<Set<Obligation>>> getUnproven() {
+    Map<Category, Int2ObjectMap<List<Obligation>>> getUnproven() {
         return unprovenByCategoryAndNode;
     }
 
@@ -165,16 +165,16 @@ final class PermitIndex {
     /** Adds {@code obligation} to the lists for its support, or to those for its terminals; or removes it from them. */
     private void fileObligation(Obligation obligation, boolean isAdded) {
         Support support = obligation.support;
-        Int2ObjectMap<Set<Obligation>> map = support != null
+        Int2ObjectMap<List<Obligation>> map = support != null
                 ? watchedByBlock
                 : unprovenByCategoryAndNode.computeIfAbsent(
                         obligation.category, unused -> new Int2ObjectLinkedOpenHashMap<>());
-        for (int index : support == null ? obligation.movement.getTerminals() : support.getBlocks()) {
+        (support == null ? obligation.movement.getTerminals() : support.listBlocks()).forEach(index -> {
             if (isAdded) {
-                map.computeIfAbsent(index, unused -> new LinkedHashSet<>()).add(obligation);
+                map.computeIfAbsent(index, unused -> new ArrayList<>(4)).add(obligation);
             } else {
-                map.computeIfPresent(index, (unused, set) -> set.remove(obligation) && set.isEmpty() ? null : set);
+                map.computeIfPresent(index, (unused, list) -> list.remove(obligation) && list.isEmpty() ? null : list);
             }
-        }
+        });
     }
 }

@@ -38,7 +38,7 @@ public record Atom(
     /** Spares the generated method its walk through the frame. */
     @Override
     public int hashCode() {
-        return ((start * 31 + target) * 31 + features) * 31
+        return (((start * 31 + target) * 31 + features) * 31 + frame.view().ordinal()) * 31
                 + (frame.positions() == null ? 0 : frame.positions().hashCode());
     }
 }

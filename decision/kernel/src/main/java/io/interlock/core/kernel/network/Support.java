@@ -3,9 +3,6 @@ package io.interlock.core.kernel.network;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntLists;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 
@@ -23,7 +20,6 @@ public final class Support {
 
     private final IntArrayList keys = new IntArrayList();
     private final IntArrayList requirements = new IntArrayList();
-    private final IntSet blocks = new IntOpenHashSet(4);
 
     /** Collects the reads of one check. */
     public static final class Recorder {
@@ -55,14 +51,19 @@ public final class Support {
             if (recorder.requirements.getInt(index) != ANY_STATUS) {
                 keys.add(recorder.keys.getInt(index));
                 requirements.add(recorder.requirements.getInt(index));
-                blocks.add(recorder.keys.getInt(index) / BLOCK_SIZE);
             }
         }
     }
 
     /** Returns the distinct blocks of the keys. */
-    public IntSet getBlocks() {
-        return IntSets.unmodifiable(blocks);
+    public IntList listBlocks() {
+        IntList blocks = new IntArrayList();
+        for (int index = 0; index < keys.size(); index++) {
+            if (blocks.lastIndexOf(keys.getInt(index) / BLOCK_SIZE) < 0) {
+                blocks.add(keys.getInt(index) / BLOCK_SIZE);
+            }
+        }
+        return blocks;
     }
 
     /** Returns, for each status, the set of the statuses that {@code allows} in its place. */

@@ -45,7 +45,7 @@ final class Budget {
 
     /** Counts work other than graph searches. */
     void addSteps(long stepCount) {
-        workspace.meter().addSteps(stepCount);
+        workspace.getWorkMeter().addSteps(stepCount);
     }
 
     /** Returns the steps that are left, or throws {@link ExhaustedException}. */

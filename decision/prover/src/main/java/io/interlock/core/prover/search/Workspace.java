@@ -3,7 +3,6 @@ package io.interlock.core.prover.search;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.NetworkState;
-import io.interlock.core.model.GridModel;
 import java.util.function.Supplier;
 
 /** What the searches on one state share. Not thread-safe. */
@@ -13,7 +12,6 @@ public final class Workspace {
 
     private static final int VISITS_PER_CHARGE = 4 * VISITS_PER_STEP;
 
-    private final GridModel model;
     private final Traversal traversal;
     private final EarthIndex earthIndex;
     private final SearchGuide guide;
@@ -24,7 +22,7 @@ public final class Workspace {
     public Workspace(NetworkState state, SearchGuide guide, WorkMeter meter) {
         this.guide = guide;
         this.meter = meter;
-        model = state.getModel();
+
         traversal = new Traversal(state.getModel(), meter);
         earthIndex = new EarthIndex(state, guide);
     }
@@ -43,10 +41,6 @@ public final class Workspace {
 
     WorkMeter getWorkMeter() {
         return meter;
-    }
-
-    GridModel getModel() {
-        return model;
     }
 
     FormulaSolver getSolver() {
@@ -70,10 +64,6 @@ public final class Workspace {
 
     SearchGuide guide() {
         return guide;
-    }
-
-    WorkMeter meter() {
-        return meter;
     }
 
     void addVisits(int count) {
