@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.explain.oracle.RandomScenario;
 import io.interlock.core.kernel.logic.Atom;
+import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Domain;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Formula.Literal;
@@ -76,6 +77,31 @@ class InferenceTest {
                                     traversal,
                                     Long.MAX_VALUE))
                             .isFalse());
+        });
+    }
+
+    @Test
+    void recordsEveryReadingThatBoundsARegion() {
+        forEachState(() -> {
+            Frame frame = Frame.CONDUCTING
+                    .withView(random.nextBoolean() ? View.CONDUCTING : View.ISOLATION)
+                    .withMode(random.nextBoolean() ? Mode.WORLD : Mode.UNKNOWN_ACTIVE);
+            Barrier barrier = new Barrier(FEATURES.get(random.nextInt(FEATURES.size())), IntSet.of(selectNode()));
+            int start = selectNode();
+            Support.Recorder recorder = new Support.Recorder();
+            IntList region = traversal.listRegion(
+                    new Facts(state).withRecorder(recorder), frame, start, barrier, Long.MAX_VALUE);
+            Support support = new Support(recorder);
+            for (int point = 0; point < model.getPoints().size(); point++) {
+                for (int status : new int[] {0, Status.ACTIVE, Status.UNKNOWN}) {
+                    Facts changed = new Facts(state).withStatus(point, status);
+                    assertThat(!support.agreesWith(changed)
+                                    || region.containsAll(
+                                            traversal.listRegion(changed, frame, start, barrier, Long.MAX_VALUE)))
+                            .as("point %d with status %d", point, status)
+                            .isTrue();
+                }
+            }
         });
     }
 
