@@ -12,28 +12,22 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A model with a 64-bit fingerprint of each point and section. The fingerprints are computed off the state thread, so
- * that activation matches two models by integer lookups alone.
+ * A model with a 64-bit fingerprint of each point and section, by which an activation matches two models. They are
+ * computed on first use, off the state thread, because a restart does not need them.
  */
 public final class CompiledModel {
     private final EncodedModel encoded;
     private final GridModel grid;
-    private final Fingerprints points;
-    private final Fingerprints sections;
     private final EquipmentIndex equipment;
 
+    private volatile @Nullable ModelFingerprints fingerprints;
     private volatile @Nullable ModelMigration migration;
+
+    private record ModelFingerprints(Fingerprints points, Fingerprints sections) {}
 
     public CompiledModel(EncodedModel encoded, GridModel grid) {
         this.encoded = encoded;
         this.grid = grid;
-        points = new Fingerprints(grid.getPoints().size(), point -> hashPoint(grid, point));
-        sections = new Fingerprints(
-                grid.getSectionCount(),
-                section -> grid.getSectionNodes(section)
-                        .intStream()
-                        .mapToLong(node -> hashNode(grid, node))
-                        .sum());
         equipment = new EquipmentIndex(grid);
     }
 
@@ -59,12 +53,12 @@ public final class CompiledModel {
 
     /** Returns the point of {@code other} with the id, station and kind of {@code point}, or {@link IdIndex#ABSENT}. */
     public int findEqualPoint(int point, CompiledModel other) {
-        return other.points.indices.get(points.values[point]);
+        return other.getFingerprints().points.indices.get(getFingerprints().points.values[point]);
     }
 
     /** Returns the section of {@code other} with the nodes and equipment of {@code section}, or {@link IdIndex#ABSENT}. */
     public int findEqualSection(int section, CompiledModel other) {
-        return other.sections.indices.get(sections.values[section]);
+        return other.getFingerprints().sections.indices.get(getFingerprints().sections.values[section]);
     }
 
     /** Computes what replacing {@code previous} needs, unless it is cached. Thread-safe. */
@@ -73,6 +67,22 @@ public final class CompiledModel {
         if (cached == null || !cached.startsFrom(previous)) {
             cached = new ModelMigration(previous, this);
             migration = cached;
+        }
+        return cached;
+    }
+
+    private ModelFingerprints getFingerprints() {
+        ModelFingerprints cached = fingerprints;
+        if (cached == null) {
+            cached = new ModelFingerprints(
+                    new Fingerprints(grid.getPoints().size(), point -> hashPoint(grid, point)),
+                    new Fingerprints(
+                            grid.getSectionCount(),
+                            section -> grid.getSectionNodes(section)
+                                    .intStream()
+                                    .mapToLong(node -> hashNode(grid, node))
+                                    .sum()));
+            fingerprints = cached;
         }
         return cached;
     }
