@@ -23,6 +23,7 @@ public final class SideEffects {
     private final GridModel model;
     private final BitSet energizedBefore;
     private final BitSet possiblySuppliedBefore;
+    private final BitSet measuredDeadBefore;
 
     /** Records the state of {@code plan} before its first step. */
     public SideEffects(PlanBuilder plan) {
@@ -31,6 +32,7 @@ public final class SideEffects {
         model = plan.getModel();
         energizedBefore = plan.getStudy().copyEnergizedNodes();
         possiblySuppliedBefore = markPossiblySupplied();
+        measuredDeadBefore = graph.markRegion(graph.getDeadSensorNodes(), graph::isClosed);
     }
 
     /** Lists all side effects. A change of {@code ownNodes} or of the switches that {@code isOwnSwitch} is the goal. */
@@ -94,6 +96,10 @@ public final class SideEffects {
                         "Loads that lose supply if they have it now",
                         graph.getNodes().filter(mayBeLost).flatMap(graph::getCustomerLoads))
                 .addLoads(
+                        Kind.LOAD_LOST,
+                        "Loads that may lose supply, because the plan opens one of their uncertain paths",
+                        markBehindUncertainOpenings().stream().filter(mayBeLost.negate()).flatMap(graph::getCustomerLoads))
+                .addLoads(
                         Kind.LOAD_INTERRUPTED,
                         "Loads that lose supply temporarily",
                         PlannedStep.findInterruptedNodes(steps)
@@ -133,6 +139,20 @@ public final class SideEffects {
                         "Tripped breakers that close without a release",
                         findChangedSwitches().filter(graph::isClosed).filter(plan.getRestrictions()::isTripped))
                 .getNotes();
+    }
+
+    /** Marks the nodes without a certain supply, before or after, that may have had one through a switch that ends open. */
+    private BitSet markBehindUncertainOpenings() {
+        IntPredicate isUncertain = node -> possiblySuppliedBefore.get(node)
+                && !measuredDeadBefore.get(node)
+                && !energizedBefore.get(node)
+                && !plan.getStudy().isEnergized(node);
+        return graph.markRegion(
+                findChangedSwitches()
+                        .filter(graph::isOpen)
+                        .flatMap(graph::getTerminals)
+                        .filter(isUncertain),
+                device -> graph.mayConduct(device) && graph.getTerminals(device).allMatch(isUncertain));
     }
 
     private BitSet markPossiblySupplied() {

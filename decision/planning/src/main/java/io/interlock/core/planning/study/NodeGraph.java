@@ -57,6 +57,12 @@ public final class NodeGraph {
         return topology.getReading(point).isUnknown();
     }
 
+    public IntStream getDeadSensorNodes() {
+        return IntStream.range(model.getSwitchCount(), model.getPoints().size())
+                .filter(sensor -> topology.getReading(sensor) == Reading.DEAD)
+                .map(model::getNode1);
+    }
+
     boolean isLiveSensor(int sensor) {
         return topology.getReading(sensor) == Reading.LIVE && !topology.isOutOfService(sensor);
     }

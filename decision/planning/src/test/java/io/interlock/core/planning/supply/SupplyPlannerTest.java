@@ -145,6 +145,33 @@ class SupplyPlannerTest {
                 .satisfies(group -> assertThat(group.message()).contains("F9"));
     }
 
+    /** G - g -(G0)- bus with load D -(S0)- ==== s, in the silent station S with load DS -(S1)- source GS; U0 may join g to bus */
+    @Test
+    void namesALoadThatLosesOneOfTwoUncertainPaths() {
+        SimulatedGrid station = new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addLoad("E", "g")
+                .addBreaker("G0", "g", "bus", CLOSED)
+                .addBreaker("U0", "g", "bus", CLOSED)
+                .addLoad("D", "bus")
+                .addBreaker("S0", "bus", "near", CLOSED)
+                .selectStation("S")
+                .addLoad("DS", "s")
+                .addBreaker("S1", "s", "gs", OPEN)
+                .addSource("GS", "gs")
+                .addLine("L", "near", "s")
+                .buildDefinition());
+        station.tripBreakers("G0");
+        station.releaseSwitches(List.of("G0"));
+        station.getInterlock().changePoint("U0", PointValue.BAD_QUALITY);
+        station.silenceStations(List.of("S"));
+
+        SupplyPlan plan = SupplyPlanner.createPlan(station.getState(), new SupplyRequest(null, null));
+
+        assertThat(listDevices(plan)).containsExactly("S0", "G0");
+        assertThat(listIds(plan.sideEffects(), PlanNote.Kind.LOAD_LOST)).containsExactly("DS");
+    }
+
     @Test
     void closesANormallyOpenTieOnlyAsTheLastResort() {
         SimulatedGrid withTie = createGrid(OPEN);
