@@ -98,7 +98,9 @@ public final class SideEffects {
                 .addLoads(
                         Kind.LOAD_LOST,
                         "Loads that may lose supply, because the plan opens one of their uncertain paths",
-                        markBehindUncertainOpenings().stream().filter(mayBeLost.negate()).flatMap(graph::getCustomerLoads))
+                        markBehindUncertainOpenings().stream()
+                                .filter(mayBeLost.negate())
+                                .flatMap(graph::getCustomerLoads))
                 .addLoads(
                         Kind.LOAD_INTERRUPTED,
                         "Loads that lose supply temporarily",

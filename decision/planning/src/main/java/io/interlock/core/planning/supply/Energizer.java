@@ -40,6 +40,8 @@ final class Energizer {
     /** The nodes of sources that supply no load, now or in the normal state: plants that are off. */
     private final BitSet idleSourceNodes;
 
+    private final BitSet normallySuppliedNodes;
+
     Energizer(PlanBuilder plan, Blockers blockers) {
         this.plan = plan;
         this.blockers = blockers;
@@ -47,11 +49,16 @@ final class Energizer {
         study = plan.getStudy();
         sectionalizer = new Sectionalizer(plan, blockers, routeNodes::get);
         relief = new UnknownSwitchRelief(plan, blockers, routeNodes::get);
+        normallySuppliedNodes = graph.markRegion(graph.getSourceNodes(), graph::isNormallyClosed);
         idleSourceNodes = study.copyEnergizedNodes();
         idleSourceNodes.andNot(graph.markRegion(
                 graph.getNodes()
                         .filter(node -> !plan.getModel().getNodeLoads(node).isEmpty()),
                 device -> graph.isNormallyClosed(device) || graph.isClosed(device)));
+    }
+
+    boolean isNormallySupplied(int node) {
+        return normallySuppliedNodes.get(node);
     }
 
     /** Returns the cost of leading a route through {@code device} if nothing blocks it. */
@@ -62,8 +69,12 @@ final class Energizer {
         if (graph.isNormallyClosed(device)) {
             return graph.isLoadBreaking(device) ? BREAKER_COST : DISCONNECTOR_COST;
         }
-        // Any other normally open disconnector isolates equipment that is out of service.
-        return graph.isLoadBreaking(device) || isSecondSelector(device) ? NORMALLY_OPEN_COST : RouteSearch.IMPASSABLE;
+        // These are ties. Any other normally open disconnector isolates equipment that is out of service.
+        return graph.isLoadBreaking(device)
+                        || isSecondSelector(device)
+                        || graph.getTerminals(device).allMatch(this::isNormallySupplied)
+                ? NORMALLY_OPEN_COST
+                : RouteSearch.IMPASSABLE;
     }
 
     /** Searches all usable routes through the switches that are closed or {@code mayClose}. */

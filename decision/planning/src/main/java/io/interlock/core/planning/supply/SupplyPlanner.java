@@ -16,7 +16,6 @@ import io.interlock.core.planning.study.Study;
 import io.interlock.core.state.InterlockState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -80,8 +79,7 @@ public final class SupplyPlanner {
     /** A load that is dead in the normal state is supplied only if the request {@code namesLoad}. */
     private SupplyPlan planSupply(IntPredicate isNodeInScope, boolean namesLoad) {
         SideEffects sideEffects = new SideEffects(plan);
-        BitSet normallySupplied = graph.markRegion(graph.getSourceNodes(), graph::isNormallyClosed);
-        IntPredicate isTarget = node -> namesLoad || normallySupplied.get(node);
+        IntPredicate isTarget = node -> namesLoad || energizer.isNormallySupplied(node);
         IntList loadNodes = IntArrayList.toList(graph.getNodes()
                 .filter(isNodeInScope)
                 .filter(node -> !model.getNodeCustomers(node).isEmpty()));

@@ -172,6 +172,30 @@ class SupplyPlannerTest {
         assertThat(listIds(plan.sideEffects(), PlanNote.Kind.LOAD_LOST)).containsExactly("DS");
     }
 
+    /** The load has a disconnector to each of two lines, and the one that it normally uses is held. */
+    @Test
+    void transfersALoadThroughANormallyOpenDisconnector() {
+        SimulatedGrid station = new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addLoad("E", "g")
+                .addBreaker("A0", "g", "a", CLOSED)
+                .addBreaker("B0", "g", "b", CLOSED)
+                .addDisconnector("A9", "a", "bus", CLOSED)
+                .addDisconnector("B9", "b", "bus", OPEN)
+                .addLoad("D", "bus")
+                .buildDefinition());
+        station.tripBreakers("A0", "B0");
+        station.releaseSwitches(List.of("B0"));
+        station.addTag(TagKind.HOLD, "a");
+
+        SupplyPlan plan = SupplyPlanner.createPlan(station.getState(), new SupplyRequest(null, null));
+        OrderRunner.runOrders(station, plan, 1);
+
+        assertThat(listDevices(plan)).containsExactly("A9", "B9", "B0");
+        assertThat(listIds(plan.sideEffects(), PlanNote.Kind.NORMALLY_OPEN_CLOSED))
+                .containsExactly("B9");
+    }
+
     @Test
     void closesANormallyOpenTieOnlyAsTheLastResort() {
         SimulatedGrid withTie = createGrid(OPEN);
