@@ -53,3 +53,14 @@ Neither replacement was as strict as the original, and both are now restored.
   instant of healing. It must move within 5 s, unless its logged command names a station epoch that has ended.
 
 Seeds 1 to 600 pass with both checks: 5,117 terms, 408,987 decisions and 77,722 executed commands.
+
+## Seeds of version 3.0.0
+
+All passed on a4b55284 at the first attempt, in 7.3 core-hours on four 8-core VMs. That includes the four seeds that 2.0.0 failed,
+although any change of timing gives a seed another execution: `MembershipFailureTest` and `SingleActiveConnectionTest` script their faults.
+
+| Test of `RandomFaultSimulationTest` | Seeds | Terms | Decisions | Executed commands |
+| --- | --- | --- | --- | --- |
+| Station link | 1 to 10,000 | 78,253 | 6,910,761 | 1,374,953 |
+| IEC 104 with real RTU behaviors | 1 to 10,000 | 77,770 | 8,535,555 | 1,278,938 |
+| Holds, model updates and orders | 1 to 1,000 | 8,053 | 748,845 | 161,468 |

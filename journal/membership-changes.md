@@ -63,3 +63,9 @@ While replicas of 2.0.0 remain, they recover without witnesses, so do not grow a
 
 `MembershipFailureTest` takes seven changes through every step at which a configuration reaches a disk. At each step it fails each
 largest minority of consecutive ids, or cuts all power. Scripted tests cover the rollback above, and the learner with the longest log. Removing rule 2 or rule 3 fails one of them each.
+
+## On real processes
+
+Twelve trials wiped a follower, and killed the leader 0 to 3 ms after it printed the promotion. In eleven, the other two committed within 0.2 s.
+In one, with no delay, they elected nobody for 15 s, as expected if P had not left the leader. Service resumed when that leader restarted,
+without a forced recovery.

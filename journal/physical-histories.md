@@ -46,4 +46,8 @@ A differential run compared the oracle with an independent executable specificat
 command and a permit, with 30,132 blocking and 1,407 preempted permits. None differed. Networks with a shunt were compared without
 `LOAD_INTERRUPTION`, and 8,496 commands in which that rule was also locked were skipped.
 
+A second run, with another generator, compared a command's own rules and its whole verdict in 300,000 cases on 4 to 11 nodes, half
+of them with every rule locked. None differed. Each rule was violated at least 147 times, and a hold refused 1,553 openings of load-breaking devices.
+The specification has no portable earths.
+
 `EvaluatorPropertyTest` demands every conflict of the table, and counts each difference that is allowed.

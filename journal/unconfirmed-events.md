@@ -43,3 +43,9 @@ took effect only at the next poll; and any earlier change on a connection, howev
 - A proxy that started without a quorum had no catalog, and acknowledged events without recording them. Its first poll believed the cache.
 - A fault check of 144 mixed stations and 35 faults refused 4 of 6,712 judged openings with `ADDRESS_UNVERIFIED`. A queued CLOSED event
   followed the reply OPEN by 115 ms while four closes were stuck. An unconfirmed position within 15 s of a movement now suspects nobody.
+
+## On real processes
+
+A scripted RTU with a station-wide cache of 5 s closed an earth, and its only active gateway was killed: at the event's acknowledgement, or 0 to 10 ms
+after the event. In 3 of 10 trials, 2.0.0 permitted the remote close for the next 5 s. In 20 trials, 3.0.0 permitted it for at most 0.05 s,
+on the dead gateway's last reading and before the standby had started. That is within the 2 s that any local operation can take to be seen.
