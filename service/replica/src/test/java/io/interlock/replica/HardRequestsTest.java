@@ -191,19 +191,21 @@ class HardRequestsTest {
     }
 
     @Test
-    void busyLeaderOffloadsOnlyToASpareWorkerAndOnlyWhileItIsBusy() {
+    void busyLeaderOffloadsSearchesUntilOneWaitsForEachOtherWorker() {
         leader.setDecisionDurationMs(10);
         IntStream.range(0, 3).forEach(index -> group.awaitResult(submitEasyRequest("slow" + index)));
-        CompletableFuture<Resource> offloaded = submitEasyRequest("offloaded");
+        List<CompletableFuture<Resource>> offloaded = IntStream.range(0, 3)
+                .mapToObj(index -> submitEasyRequest("offloaded" + index))
+                .toList();
         leader.setDecisionDurationMs(0);
 
         assertThat(group.awaitResult(submitEasyRequest("inline"))).isInstanceOf(Decision.class);
-        assertThat(offloaded).isNotDone();
+        assertThat(offloaded).noneMatch(CompletableFuture::isDone);
         drainWorker();
-        assertThat(offloaded.resultNow()).isInstanceOf(Decision.class);
+        assertThat(offloaded).map(CompletableFuture::resultNow).hasOnlyElementsOfType(Decision.class);
 
         group.awaitResult(submitEasyRequest("idle"));
-        assertThat(leader.getCount("interlock.offloaded.requests")).isOne();
+        assertThat(leader.getCount("interlock.offloaded.requests")).isEqualTo(3);
     }
 
     private CompletableFuture<Resource> startSearch() {

@@ -12,8 +12,6 @@ import io.interlock.replica.workers.StateWorkers;
 import io.interlock.transport.Cancellable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,8 +49,7 @@ final class HardRequests {
     private final Consumer<QueuedRequest> repetitionHandler;
     private final Runnable passScheduler;
     private final Map<Submission, Search> searchBySubmission = new HashMap<>();
-    private final List<Search> waitingSearches = new ArrayList<>();
-    private final List<Search> runningSearches = new ArrayList<>();
+    private final SearchQueue<Search> queue;
 
     /** The workers add to it, so that a pass of the state thread finds their results at once. */
     private final Queue<Search> endedSearches = new ConcurrentLinkedQueue<>();
@@ -91,6 +88,7 @@ final class HardRequests {
         this.decider = decider;
         this.repetitionHandler = repetitionHandler;
         this.passScheduler = passScheduler;
+        queue = new SearchQueue<>(workers.getWorkerCount(), search -> search.request);
     }
 
     /** Returns true, and keeps {@code request} for later, if it repeats one whose search is running. */
@@ -99,13 +97,15 @@ final class HardRequests {
         return search != null && search.repetitions.add(request);
     }
 
-    /** Returns whether a search could start now, and still leave a worker for a request that needs one. */
-    boolean hasSpareWorker() {
-        return runningSearches.size() < workers.getWorkerCount() - 1 && workers.hasState();
+    /** Returns whether a search would start soon, or an urgent one at once. A single worker is left to hard requests. */
+    boolean hasSpareCapacity(RequestPriority priority) {
+        return queue.getWaitingCount() < workers.getWorkerCount() - 1
+                && (priority != RequestPriority.IMMEDIATE || queue.hasFreeWorker())
+                && workers.hasState();
     }
 
     boolean isFull() {
-        return waitingSearches.size() >= MAX_WAITING_SEARCHES;
+        return queue.getWaitingCount() >= MAX_WAITING_SEARCHES;
     }
 
     /** Starts the search for {@code request}, which has left the queue at {@code logTimeMs}. */
@@ -130,8 +130,6 @@ final class HardRequests {
         if (ended == null) {
             makeAttempt(expiredSearches.remove(), true);
         } else {
-            runningSearches.remove(ended);
-            startSearches();
             makeAttempt(ended, ended.searchCount == MAX_SEARCH_COUNT);
         }
     }
@@ -143,36 +141,26 @@ final class HardRequests {
     }
 
     private void queueSearch(Search search) {
-        if (!search.hints.isClosed()) {
-            waitingSearches.add(search);
-            startSearches();
-        }
+        search.searchCount++;
+        // The workers get their entries from the committed state, so they then have every entry that is committed now.
+        Executor executor = search.searchCount == 1 ? Runnable::run : context.committed();
+        executor.execute(() -> {
+            queue.addSearch(search);
+            startSearch();
+        });
     }
 
-    /** Urgent requests come first, then those of the users with the fewest running searches, then the oldest. */
-    private void startSearches() {
-        while (!waitingSearches.isEmpty() && runningSearches.size() < workers.getWorkerCount()) {
-            Search search = Collections.min(
-                    waitingSearches,
-                    Comparator.<Search, RequestPriority>comparing(waiting -> waiting.request.priority())
-                            .reversed()
-                            .thenComparingLong(waiting -> countRunningSearches(
-                                    waiting.request.submission().user())));
-            waitingSearches.remove(search);
-            runningSearches.add(search);
-            search.searchCount++;
-            // The workers get their entries from the committed state, so they then have every entry that is committed
-            // now.
-            Executor executor = search.searchCount == 1 ? Runnable::run : context.committed();
-            executor.execute(
-                    () -> workers.submitTask(state -> runSearch(search, state), () -> reportSearchEnd(search)));
+    /** Thread-safe. */
+    private void startSearch() {
+        Search search = queue.takeNextSearch();
+        if (search != null) {
+            workers.submitTask(state -> runSearch(search, state), () -> {
+                queue.removeRunningSearch(search);
+                endedSearches.add(search);
+                context.getLoop().execute(passScheduler);
+                startSearch();
+            });
         }
-    }
-
-    private long countRunningSearches(String user) {
-        return runningSearches.stream()
-                .filter(search -> search.request.submission().user().equals(user))
-                .count();
     }
 
     private void runSearch(Search search, InterlockState state) {
@@ -182,12 +170,6 @@ final class HardRequests {
             context.metrics().sequencerErrors().increment();
             LOGGER.error("A worker's search ended with an unexpected exception", e);
         }
-    }
-
-    /** Thread-safe. */
-    private void reportSearchEnd(Search search) {
-        endedSearches.add(search);
-        context.getLoop().execute(passScheduler);
     }
 
     private void makeAttempt(Search search, boolean isLast) {
@@ -208,6 +190,6 @@ final class HardRequests {
     private void endSearch(Search search) {
         search.hints.close();
         search.timeout.cancel();
-        waitingSearches.remove(search);
+        queue.removeWaitingSearch(search);
     }
 }

@@ -270,7 +270,7 @@ public final class Sequencer {
         if (!needsDecision(request)) {
             return;
         }
-        if (shouldOffloadSearch(request.submission().request())) {
+        if (shouldOffloadSearch(request)) {
             context.metrics().offloadedRequests().increment();
             hardRequests.addRequest(request, nowMs);
         } else if (!decideRequest(request, SearchAttempt.FIRST)) {
@@ -284,12 +284,13 @@ public final class Sequencer {
     }
 
     /** A worker's hints delay a request, but save this thread up to two thirds of its work. See journal/two-tiers.md. */
-    private boolean shouldOffloadSearch(Request request) {
+    private boolean shouldOffloadSearch(QueuedRequest queued) {
+        Request request = queued.submission().request();
         return (request instanceof Request.Command
                         || request instanceof Request.Dispatch
                         || request instanceof Request.ProxyCommand)
                 && decisionBudget.isExhausted(context.getLoop().getMonotonicTimeNs())
-                && hardRequests.hasSpareWorker();
+                && hardRequests.hasSpareCapacity(queued.priority());
     }
 
     /** Returns false after it has answered {@code request}, or has deferred it behind the request that it repeats. */
