@@ -65,11 +65,6 @@ final class ReasonFactory {
         writer = new ReasonWriter(state, movement, texts);
     }
 
-    /** Returns the loads at {@code node} that count for {@code rule}. */
-    static IntList getLoads(GridModel model, ReasonCode rule, int node) {
-        return rule == ReasonCode.LOAD_INTERRUPTION ? model.getNodeCustomers(node) : model.getNodeLoads(node);
-    }
-
     /** Explains a refusal for the device's own state. {@code ignoredPermitId} does not reserve the device. */
     Reason explainDevice(ReasonCode code, @Nullable String ignoredPermitId) {
         return writer.createDeviceReason(code, ignoredPermitId);
@@ -149,7 +144,7 @@ final class ReasonFactory {
                     claim.facts());
         }
         List<String> loads = nodes.intStream()
-                .flatMap(node -> getLoads(model, rule, node).intStream())
+                .flatMap(node -> Rules.getLoads(model, rule, node).intStream())
                 .sorted()
                 .mapToObj(model.getLoads()::getId)
                 .toList();
@@ -158,7 +153,7 @@ final class ReasonFactory {
                 .mapToObj(node -> path.endAtLoad(
                         path.traceToNodes(View.CONDUCTING, IntList.of(node)),
                         node,
-                        getLoads(model, rule, node).getInt(0)))
+                        Rules.getLoads(model, rule, node).getInt(0)))
                 .findFirst()
                 .orElse(Evidence.NONE);
         return ViolationDetail.describeLoads(rule, evidence, loads);

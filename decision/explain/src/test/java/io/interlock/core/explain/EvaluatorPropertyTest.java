@@ -288,7 +288,7 @@ class EvaluatorPropertyTest {
                 original.getOutstanding(point).forEach(rebuilt::putOutstanding);
                 rebuilt.setReading(point, original.getReading(point));
             }
-            original.getRetainedReadings().listEntries(0).reversed().forEach(rebuilt.getRetainedReadings()::addEntry);
+            original.getRetainedReadings().listEntries(0).forEach(rebuilt.getRetainedReadings()::addEntry);
             IntStream.range(0, testCase.getModel().getNodes().size()).forEach(node -> {
                 int section = testCase.getModel().getNodeSection(node);
                 rebuilt.setHolds(section, original.getHolds(section));

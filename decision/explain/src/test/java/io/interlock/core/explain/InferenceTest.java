@@ -132,7 +132,7 @@ class InferenceTest {
             Formula.Quantifier exists = (Formula.Quantifier)
                     Frame.CONDUCTING.exists(selectNode(), feature, Feature.NONE, device -> Formula.of(true));
             Support.Recorder recorder = new Support.Recorder();
-            List<Step> proof = List.of(new Step.Enumeration(exists.getDomain(), true), new Step.Contradiction());
+            List<Step> proof = List.of(new Step.Enumeration(exists.domain(), true), new Step.Contradiction());
             if (ProofChecker.checkProof(
                     exists, new WorldSet(new Facts(state).withRecorder(recorder)), proof, traversal, Long.MAX_VALUE)) {
                 assertThat(holdsIn(exists, new WorldSet(new Facts(state)))).isFalse();
@@ -248,7 +248,7 @@ class InferenceTest {
                         new Formula.Junction(
                                 quantifier.isAll(),
                                 quantifier
-                                        .getDomain()
+                                        .domain()
                                         .listElements(world.getFacts(), traversal, Long.MAX_VALUE)
                                         .intStream()
                                         .mapToObj(quantifier::createBody)

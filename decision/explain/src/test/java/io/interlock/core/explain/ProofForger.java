@@ -100,11 +100,11 @@ final class ProofForger implements Prover {
                 if (random.nextBoolean()) {
                     int nodeCount = state.getModel().getNodes().size();
                     steps.add(new Step.Instances(
-                            quantifier.getDomain(),
+                            quantifier.domain(),
                             IntArrayList.toList(random.ints(random.nextInt(nodeCount), 0, nodeCount))));
                 }
                 if (random.nextInt(4) > 0) {
-                    steps.add(new Step.Enumeration(quantifier.getDomain(), random.nextBoolean()));
+                    steps.add(new Step.Enumeration(quantifier.domain(), random.nextBoolean()));
                 }
             }
         }

@@ -111,16 +111,6 @@ public final class Adjacency {
         return sourceDistances[node] < sourceDistances[otherNode];
     }
 
-    /** Swaps a node of {@code queue}, from {@code firstCandidateIndex} on, that is closer to a source than that at {@code index} to {@code index + 1}. */
-    public void preferSourceward(IntArrayList queue, int index, int firstCandidateIndex) {
-        for (int candidate = firstCandidateIndex; candidate < queue.size(); candidate++) {
-            if (isCloserToSource(queue.getInt(candidate), queue.getInt(index))) {
-                queue.set(index + 1, queue.set(candidate, queue.getInt(index + 1)));
-                return;
-            }
-        }
-    }
-
     public int getTarget(int edge) {
         return edgeWords[2 * edge];
     }

@@ -44,9 +44,6 @@ final class OverrideScope {
         return IntOpenHashSet.toSet(loads.intStream()
                 .map(load -> model.getNodes()
                         .findIndex(model.getDefinition().loads().get(load).node()))
-                .filter(node -> loads.containsAll(
-                        reason.code() == ReasonCode.LOAD_INTERRUPTION
-                                ? model.getNodeCustomers(node)
-                                : model.getNodeLoads(node))));
+                .filter(node -> loads.containsAll(Rules.getLoads(model, reason.code(), node))));
     }
 }

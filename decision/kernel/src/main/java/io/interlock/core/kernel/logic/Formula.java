@@ -27,25 +27,7 @@ public sealed interface Formula {
      * The junction of {@code body} over the elements of {@code domain}. The domain only saves work: an element outside
      * it must not affect the result.
      */
-    final class Quantifier implements Formula {
-        private final boolean isAll;
-        private final Domain domain;
-        private final IntFunction<Formula> body;
-
-        public Quantifier(boolean isAll, Domain domain, IntFunction<Formula> body) {
-            this.isAll = isAll;
-            this.domain = domain;
-            this.body = body;
-        }
-
-        public boolean isAll() {
-            return isAll;
-        }
-
-        public Domain getDomain() {
-            return domain;
-        }
-
+    record Quantifier(boolean isAll, Domain domain, IntFunction<Formula> body) implements Formula {
         public Formula createBody(int element) {
             return body.apply(element);
         }

@@ -28,7 +28,7 @@ public record Gain(SwitchMovement movement) {
             case Junction(boolean isAll, List<Formula> operands) ->
                 constrainJunction(Formula.mapOperands(false, operands, this::deriveFormula), formula, isAll);
             case Quantifier quantifier
-            when quantifier.isAll() -> constrainJunction(losesElement(quantifier.getDomain()), formula, true);
+            when quantifier.isAll() -> constrainJunction(losesElement(quantifier.domain()), formula, true);
             case Quantifier quantifier -> mapBody(quantifier, this::deriveBody);
         };
     }
@@ -49,7 +49,7 @@ public record Gain(SwitchMovement movement) {
     /** The domain of the result is the one with the device moved. */
     private Formula mapBody(Quantifier quantifier, UnaryOperator<Formula> function) {
 
-        Domain domain = quantifier.getDomain();
+        Domain domain = quantifier.domain();
         Frame frame = domain.frame().withPosition(movement.device(), movement.isClose());
         return new Quantifier(
                 quantifier.isAll(),

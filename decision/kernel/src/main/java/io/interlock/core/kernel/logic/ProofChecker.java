@@ -216,8 +216,8 @@ public final class ProofChecker {
     }
 
     private @Nullable Junction expandQuantifier(Quantifier quantifier) {
-        IntList listed = domains.get(quantifier.getDomain());
-        IntList elements = quantifier.isAll() ? instances.getOrDefault(quantifier.getDomain(), listed) : listed;
+        IntList listed = domains.get(quantifier.domain());
+        IntList elements = quantifier.isAll() ? instances.getOrDefault(quantifier.domain(), listed) : listed;
         return elements == null
                 ? null
                 : new Junction(

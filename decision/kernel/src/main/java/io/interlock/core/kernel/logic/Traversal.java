@@ -86,7 +86,7 @@ public final class Traversal {
                     readPathTo(worlds, frame, node);
                     seeds.size(seedCount);
                 } else if ((barrier.features() & Feature.SOURCE) != 0) {
-                    adjacency.preferSourceward(component, index, size);
+                    preferSourceward(adjacency, component, index, size);
                 }
             }
             if (!isBlocked && !visitComponent(visitor)) {
@@ -107,6 +107,16 @@ public final class Traversal {
         return visitRegion(new WorldSet(facts), frame, IntList.of(start), barrier, stepLimit, nodes::add)
                 ? nodes
                 : null;
+    }
+
+    /** Swaps a node of {@code queue}, from {@code firstCandidateIndex} on, that is closer to a source than that at {@code index} to {@code index + 1}. */
+    public static void preferSourceward(Adjacency adjacency, IntArrayList queue, int index, int firstCandidateIndex) {
+        for (int candidate = firstCandidateIndex; candidate < queue.size(); candidate++) {
+            if (adjacency.isCloserToSource(queue.getInt(candidate), queue.getInt(index))) {
+                queue.set(index + 1, queue.set(candidate, queue.getInt(index + 1)));
+                return;
+            }
+        }
     }
 
     private boolean visitComponent(IntPredicate visitor) {

@@ -2,8 +2,6 @@ package io.interlock.core.kernel.network;
 
 import io.interlock.core.api.Reading;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntBidirectionalIterator;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -69,20 +67,11 @@ public final class RetainedReadings {
         return entry != null && entry.lossVersion() > checkVersion ? entry.reading() : null;
     }
 
-    /** Lists the entries that a permit with {@code checkVersion} retains, newest first. */
+    /** Lists the entries that a permit with {@code checkVersion} retains, oldest first. */
     public List<RetainedReading> listEntries(long checkVersion) {
-        List<RetainedReading> entries = new ArrayList<>();
-        if (!entriesByPoint.isEmpty()) {
-            IntBidirectionalIterator points = entriesByPoint.keySet().iterator(entriesByPoint.lastIntKey());
-            while (points.hasPrevious()) {
-                RetainedReading entry = entriesByPoint.get(points.previousInt());
-                if (entry.lossVersion() <= checkVersion) {
-                    break;
-                }
-                entries.add(entry);
-            }
-        }
-        return entries;
+        return entriesByPoint.values().stream()
+                .filter(entry -> entry.lossVersion() > checkVersion)
+                .toList();
     }
 
     private static boolean indicatesChange(Reading reading) {

@@ -8,6 +8,7 @@ import io.interlock.core.api.RuleModes;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -35,6 +36,11 @@ public final class Rules {
     /** {@code code} must be one of {@link ReasonCode#CHECKED_CODES}. */
     public static Rule getRule(ReasonCode code) {
         return requireNonNull(RULE_BY_CODE.get(code));
+    }
+
+    /** Returns the loads at {@code node} that count for {@code rule}. */
+    public static IntList getLoads(GridModel model, ReasonCode rule, int node) {
+        return rule == ReasonCode.LOAD_INTERRUPTION ? model.getNodeCustomers(node) : model.getNodeLoads(node);
     }
 
     /** A portable earth has the modes of its station. */

@@ -370,7 +370,7 @@ final class FormulaTree {
         private Truth evaluateOperands(Bounds scope, long visitLimit) {
             if (formula instanceof Quantifier quantifier
                     && isAll
-                    && quantifier.getDomain().feature() == Feature.HELD_LOAD) {
+                    && quantifier.domain().feature() == Feature.HELD_LOAD) {
                 if (!addInstance(quantifier, scope, visitLimit)) {
                     return Truth.UNCERTAIN;
                 }
@@ -409,7 +409,7 @@ final class FormulaTree {
             if (!scope.isExact()) {
                 return true;
             }
-            Domain domain = quantifier.getDomain();
+            Domain domain = quantifier.domain();
             Atom atom = new Atom(domain.frame(), domain.start(), domain.feature(), IdIndex.ABSENT, null);
             SearchGraph graph = scope.getCache().getGraph(domain.frame(), Truth.TRUE);
             Exploration zone = graph.getExploration(domain.start());
@@ -439,7 +439,7 @@ final class FormulaTree {
         private boolean createOperands(long visitLimit) {
             List<Node> nodes = new ArrayList<>();
             if (formula instanceof Quantifier quantifier) {
-                attempt = bounds.searchDomain(quantifier.getDomain(), visitLimit, budget);
+                attempt = bounds.searchDomain(quantifier.domain(), visitLimit, budget);
                 if (!attempt.isComplete) {
                     return false;
                 }

@@ -2,6 +2,7 @@ package io.interlock.core.prover.search;
 
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
@@ -138,7 +139,7 @@ final class RegionSearch {
             }
         }
         if ((barrierAtom.features() & Feature.SOURCE) != 0) {
-            adjacency.preferSourceward(nodes, expandedCount - 1, size);
+            Traversal.preferSourceward(adjacency, nodes, expandedCount - 1, size);
         }
         return true;
     }

@@ -48,8 +48,8 @@ public final class SearchHints {
                 case Formula.Quantifier quantifier ->
                     Objects.hash(
                             quantifier.isAll(),
-                            quantifier.getDomain().start(),
-                            quantifier.getDomain().feature());
+                            quantifier.domain().start(),
+                            quantifier.domain().feature());
                 case Formula.Deferred deferred -> hashFormula(deferred.getFormula());
             };
         }

@@ -1,11 +1,12 @@
 package io.interlock.core.prover.topology;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.Kernel;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.WorkMeter;
-import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.OutstandingCommand;
@@ -13,9 +14,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.search.ProofCache;
 import io.interlock.core.prover.search.SearchGuide;
 import io.interlock.core.prover.search.Workspace;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -82,16 +81,8 @@ public final class TopologyState extends NetworkState {
 
     /** Lists the nodes that {@code start} possibly reaches without certainly reaching {@code barrierFeatures}. */
     public IntList listRegion(Frame frame, int start, int barrierFeatures) {
-        IntList nodes = new IntArrayList();
-        getWorkspace()
+        return requireNonNull(getWorkspace()
                 .traversal()
-                .visitRegion(
-                        new WorldSet(new Facts(this)),
-                        frame,
-                        IntList.of(start),
-                        new Barrier(barrierFeatures, IntSet.of()),
-                        Long.MAX_VALUE,
-                        nodes::add);
-        return nodes;
+                .listRegion(new Facts(this), frame, start, new Barrier(barrierFeatures), Long.MAX_VALUE));
     }
 }

@@ -76,7 +76,7 @@ public final class VersionedTopology {
                 .mapToLong(OutstandingCommand::checkVersion)
                 .min()
                 .orElse(OutstandingCommand.NO_RETENTION);
-        return topology.getRetainedReadings().listEntries(oldestVersion).reversed();
+        return topology.getRetainedReadings().listEntries(oldestVersion);
     }
 
     /** Sets an effective reading. A change from one cause of "unknown" to another keeps the section versions. */
