@@ -27,7 +27,10 @@ Checking proofs also leaves the trust argument as it was: the state thread's ker
 | Three interleaved searches for a color change | Mean steps: routine 761 to 739, tenfold 4,126 to 4,008 | yes |
 
 `ProofCache` has a price: the kernel can walk far before it rejects an outdated cut. The worst routine request rose from 23,465 to
-78,569 steps. We had expected it to halve the hard requests, because a dispatch repeats its command. It did not move their p99.
+78,569 steps, until that check got a [limit](local-proofs.md). We had expected it to halve the hard requests, because a dispatch repeats its command. It did not move their p99.
+
+After a locked violation, each further rule gets `DETAIL_SEARCH_STEPS`. With 3,000, the comparison with the oracle failed its bound on
+omitted findings. With 10,000 it passes.
 
 ## What a second reader found
 
