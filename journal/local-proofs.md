@@ -58,9 +58,13 @@ Mean steps; undecided requests. Each row adds one change to the row above, so it
 | 8. A support has one path of a blocked component | 450; 0 | 1,478; 0 | 2,123; 0 | 3,767; 2 | 1,799; 0 | 1,696; 0 |
 | 9. A permit gets a longer search for a support | | 1,462; 0 | 2,125; 0 | | 1,799; 0 | 1,688; 0 |
 | 10. Exposures share their searches | 449; 0 | 1,347; 0 | 2,047; 0 | 3,703; 2 | 1,799; 0 | 1,583; 0 |
+| 11. One cut around a dead grid refutes a load interruption | 451; 0 | 1,349; 0 | 2,050; 0 | 3,706; 2 | 1,488; 0 | 1,585; 0 |
 
 Row 5 was measured together with the list of loadable disconnectors below, which by then gained nothing. After row 5, row 4 gains
 under 1%. Row 7 also made the limit of row 3 cover the whole check instead of each cut, which costs the blackout 4%.
+
+A crowded restoration that we did not tune on (seed 912, 4,408 requests) went from 7,054 steps and 29 undecided requests to 2,158
+and none. Its worst request went from 2,559,838 to 237,778 steps.
 
 - **Held loads (1, 2).** `HoldRule` asked whether some held load is the zone's only one. A silent area has hundreds, and each was
   refuted alone. The rule now says that all held loads of the zone are inseparable. A proof instantiates that for the loads that a
@@ -78,7 +82,7 @@ under 1%. Row 7 also made the limit of row 3 cover the whole check instead of ea
 
 | Attempt | Result |
 | --- | --- |
-| Summaries of the existential quantifier's literals, from which `Gain` derives one condition (d7456bee, on an earlier base) | Crowded: 12 to 8 undecided. Row 1 contains the idea, and needs no summaries in the rule |
+| Summaries of the existential quantifier's literals, from which `Gain` derives one condition (on an earlier base) | Crowded: 12 to 8 undecided. Row 1 contains the idea, and needs no summaries in the rule |
 | A barrier for paths that run into other held loads | 14 of 15 undecided requests remained |
 | List the traveling disconnectors that can be loaded at all, once for a request | Blackout 3,378 to 2,910 before row 5, and nothing after it. It was trusted code |
 | Offer a proof again for the same claim on other readings | Blackout 1,726 to 1,810, and the others within 1% |
@@ -104,6 +108,14 @@ mean rises by 27%. Without renewals, means rise by 3 to 20%. Without the order t
 For 120 random permitted commands on a new grid with 500 holds, we dispatched the command, silenced its station, and checked every
 switch of the adjacent stations and an eighth of those up to four stations away. Of 105,651 checks, none was undecided, 3 were
 refused for the conflict alone, and the largest took 9,508 steps. `SupplyPlanBenchmark 420 1 20` had no refused step.
+
+### Blocked openings
+
+No change above unblocked an opening, because each conflict has a violating world. With 90% silence, 514 of 2,072 openings have one,
+and four permits cause 476. All four are dispatched openings: with an unknown earthing switch closed, the two openings together could
+separate it from a held section. Alone, each opening is allowed to do that, with a warning. The table of conflicts requires the
+refusal for the operating window, so only a change of the specification removes it: to protect a dispatched opening by a hold only
+if the violation holds for every value of the readings that are unknown on its retained ones.
 
 ## Roofline and next bottlenecks
 

@@ -29,7 +29,11 @@ record LoadInterruptionRule() implements Rule {
             Formula losesSource = allOf(
                     anyOf(certain.reaches(near, VOLTAGE), certain.reaches(far, LIVE_SENSOR)),
                     possible.reaches(near, SOURCE));
-            Formula losesSensor = allOf(certain.reaches(near, LIVE_SENSOR), not(possible.reaches(far, LIVE_SENSOR)));
+            // The first term is implied, but lets one cut around a dead grid refute both alternatives.
+            Formula losesSensor = allOf(
+                    certain.reaches(near, VOLTAGE),
+                    certain.reaches(near, LIVE_SENSOR),
+                    not(possible.reaches(far, LIVE_SENSOR)));
             return allOf(
                     certain.reachesExcept(far, CUSTOMER, scope.waivedElements()),
                     not(possible.reaches(far, SOURCE)),
