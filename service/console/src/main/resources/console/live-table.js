@@ -133,7 +133,9 @@ export function createCursorTable(title, columns, path, listRows, createQuery = 
         actions,
         nextCursor && createButton("Older", () => showPage([...cursors, nextCursor])),
         cursors.length > 0 && createButton("Newer", () => showPage(cursors.slice(0, -1))),
-        nextCursor && listRows(page).length === 0 && "No match so far. Older records have not been searched yet.",
+        nextCursor &&
+          listRows(page).length === 0 &&
+          createElement("span", {}, "No match so far. Older records have not been searched yet."),
         page.error && createElement("span", { class: "error-text", role: "alert" }, page.error.message),
       );
     }

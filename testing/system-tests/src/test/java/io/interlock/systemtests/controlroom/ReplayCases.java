@@ -114,6 +114,20 @@ abstract class ReplayCases extends AbstractConsoleCases {
     }
 
     @Test
+    void saysThatAnEmptyPageIsNotTheEndOfASearch() {
+        browser.executeScript("""
+                const send = window.fetch;
+                window.fetch = (url, options) => url.includes('/v1/journal') && !url.includes('cursor')
+                    ? Promise.resolve(Response.json({records: [], nextCursor: '1-0'})) : send(url, options);
+                """);
+        browser.openPage("journal");
+
+        browser.waitForText(".table-title", "Older records have not been searched yet.");
+        browser.clickButton("Older");
+        browser.waitForElement(".table-title:not(:has(span))");
+    }
+
+    @Test
     void showsNoStateForATimeThatIsNotRetained() {
         browser.openPage("replay?at=2001-01-01T00:00:00Z");
 
