@@ -91,3 +91,12 @@ contact and so reported nothing. No master can detect that, so the simulator now
 Two more runs missed the recovery limit of 5 s, with up to 15 s. Their slow stations were outside the documented limits: one had 165
 points at 9.6 kbit/s, and each had 1,300 unlisted points, which the SCADA interrogates for 7 s whenever it reconnects. The mix now
 scales the line with the station, and omits the unlisted points. The deterministic simulation passed 378 seeds with 46,734 executed commands.
+
+## Measured again with withheld acknowledgements
+
+At 9.6 kbit/s, 62 of 62 commands completed in three minutes, and none of 6,128 samples was stale. A cluster with only that station
+reports ages that are 0.2 to 0.4 s too low, because log time advances only with entries, so the run had 40 further stations.
+
+The storm's p99 on 32 idle cores was 8.1, 8.5 and 8.6 ms, against 66, 8.4 and 49 for 2.0.0, run alternately. With a VM for each process
+(replicas 4 cores, gateways 2, a round trip of 3 ms) it was 14 and 52 ms, with an empty entry at 12 and 48. The station link had
+33 and 29 ms there, in a run that a file transfer may have disturbed. Those machines cannot judge a target of 10 ms.

@@ -85,10 +85,35 @@ cores. In the shorter one, the replicas needed 5 s after their start to elect a 
 | `--scada-proxy` | 574efe3d, 32 | counted as 10 s | 20, 19, 18 |
 | the same | 6533bc42, 8 | counted as 10 s | 11, 13, 36 |
 
-The proxy misses the target. We guessed that the failures were executes whose selection had ended with the connection of a silent station,
-and the benchmark now sends those through the API. Failures remain, and are not traced. On 8 cores an empty entry's median was 15 to 22 ms,
-so that machine was probably saturated. The next step is to record the cause of each failure on 32 cores.
+The failures had nothing to do with the leader. In a run with 51 of them, all were requests to stations that the storm had silenced, whose
+SCADA connection had closed or had just been replaced. The benchmark sends those through the API, but took the proxy's own confirmations for data of the station, and so
+missed the outage wherever an operator kept selecting. With that fixed, three runs on 32 cores had no failure in 7,399 requests, and a maximum of 160 ms.
 
 The storm over IEC 104 on the same 8 cores had a p99 of 21.9, 15.3 and 17.1 ms, against 20.4, 12.8 and 14.5 for an empty entry.
 
 The bound of 5 s on a late execution equalled what the station enforces, so it could not fail. It now needs a pause of the field.
+
+## Undeliverable openings
+
+In three restorations over IEC 104, 903 of 904 refusals with `UNDELIVERABLE` (repetitions included) were at a station that was silent,
+and one came 62 ms after its return. With proxies it was 221 of 221. The fault check found these false ones:
+
+| Case | Cause | Change |
+| --- | --- | --- |
+| For up to 1 s after an overflow | The leader waited for the standby to cover the gap, which only a station link allows. | It takes the snapshot at once, and an opening waits up to 150 ms for it. |
+| A silent RTU returns and confirms both gateways' STARTDT | The leader deactivated each in favor of the other. | A gateway with a deactivation under way is not preferred. |
+| A select within 100 ms of a gateway's pause | It was dated from the start of the pause. | Only executes are. |
+
+Five more followed a restart of the whole cluster on 8 saturated cores, 5.2 to 6.0 s after it: the cold leader left selects waiting for 1 to 2.1 s.
+
+## Broadcast interrogations
+
+| Option | Verdict |
+| --- | --- |
+| One interrogation for each known common address | misses one that has no row and has sent nothing |
+| Relay it, and resume polling after a short timeout | a late reply would count for a later poll |
+| Relay it as the next poll of every common address | chosen; after a poll timeout, that gateway's next connection uses the first option |
+
+A master and an outstation on lib60870 2.4.1 (not in this repository) ran with and without the proxy: broadcast and single
+interrogations of a listed and an unlisted common address, clock synchronization, a step command, and two switch commands. Both ends received
+identical ASDUs, whether the outstation confirmed the broadcast for each common address or once.

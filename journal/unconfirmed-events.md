@@ -36,7 +36,6 @@ took effect only at the next poll; and any earlier change on a connection, howev
 - An event that t2 forced is lost if its gateway dies before a quorum returns. That matters only for a cache of over 10 s.
 - Not traced: mixed seed 1281, before the last version of the table, believed that cache 2.5 s after an event, after pauses of both gateways and the kill of one.
   10,000 mixed seeds on 574efe3d had no wrong reading.
-- Events that a reply has overtaken are journaled as two movements without a command, and can raise a false `TRIP`.
 
 ## Second reading
 
@@ -49,3 +48,26 @@ took effect only at the next poll; and any earlier change on a connection, howev
 A scripted RTU with a station-wide cache of 5 s closed an earth, and its only active gateway was killed: at the event's acknowledgement, or 0 to 10 ms
 after the event. In 3 of 10 trials, 2.0.0 permitted the remote close for the next 5 s. In 20 trials, 3.0.0 permitted it for at most 0.05 s,
 on the dead gateway's last reading and before the standby had started. That is within the 2 s that any local operation can take to be seen.
+
+## False movements
+
+A position that only events show is journaled, so that a trip and its reclose between two polls raise an alarm. Queued events that a
+reply has overtaken look the same. The measure is the number of movements without a command in a replica's journal, less those in the
+simulator's record, after a fault check of IEC 104 stations with pauses, kills and lag on 8 cores.
+
+| Version | Movements | False | Cause |
+| --- | --- | --- | --- |
+| Every replaced event counts | 3,369 | up to 11 | Refreshes and movements from before the reply |
+| `MovementFilter` counts the movements that replies have shown first, and ignores events before the second reply | 6,091 | up to 13 | After an overflow, the second poll follows within 50 ms, before the backlog ends. The closed contact of a pair alone showed OPEN during travel. |
+| A pair needs both contacts; events within 2 s of one that preceded the stream's first reply are ignored | 5,261 | 0 | |
+
+The first two counts are upper bounds: the script then also missed some true trips. Ignoring all events for 2 s or 500 ms after the first
+reply lost a real trip in `PilotSimulationTest`. A station with a backlog always sends some of it before that reply, and a quiet one does not.
+Time tags cannot order events against replies, which have none.
+
+The cost: a trip and reclose that no poll sees is not journaled in those 2 s, or for 15 s after an event of that switch was lost. The
+point still becomes unknown, which voids its permits.
+
+A real trip during an unanswered command still blocks both switches with `ADDRESS_UNVERIFIED` (73 of 32,775 decisions in the last run).
+Withdrawing the suspicion when the command fails at once would spare some. It was not kept: the state cannot tell a command that was
+never sent from one that a station rejected and then executed on another switch.
