@@ -103,6 +103,9 @@ mean rises by 27%. Without renewals, means rise by 3 to 20%. Without the order t
   omit. Such a conflict now also needs an exposure. Which of several violating worlds a reason describes can still depend on cached
   proofs, in about 1 of 1,000 random networks (`-Drules.firstSeed=71001524`). Followers compare codes, and not those details.
 
+A run on 12,000 new networks also found an undecided `BYPASS_REMOVAL` (seed 88004349). The prover took a closed device with a permit
+to close as open, and then chose the same useless values of the unknown readings four times. It now keeps such a device closed.
+
 ### One command in a station that falls silent
 
 For 120 random permitted commands on a new grid with 500 holds, we dispatched the command, silenced its station, and checked every

@@ -21,6 +21,8 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.oracle.TestCommand;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,30 @@ class CommandEvaluatorTest {
         assertThat(reason.dependsOnUnknown()).isTrue();
         assertThat(reason.unknownDevices()).containsExactly(new UnknownDevice("Q3", "C", Reading.STALE, 3_240L));
         assertThat(reason.path()).extracting(PathElement::id).containsExactly("L17", "Q3", "B3", "G3");
+    }
+
+    /** The bypass of Q1 leads through Q3, whose permit cannot open it, or through the traveling Q2 beside it. */
+    @Test
+    void decidesABypassThroughADeviceThatAlreadyReadsItsTarget() {
+        scenario = new Scenario(new TestNetworkBuilder()
+                .selectStation("S")
+                .addNodes("a", "b", "c", "g")
+                .addDisconnector("Q1", "b", "a", Position.OPEN)
+                .addDisconnector("Q2", "g", "c", Position.OPEN)
+                .addBreaker("B", "c", "a", Position.CLOSED)
+                .addDisconnector("Q3", "g", "c", Position.CLOSED)
+                .addDisconnector("Q4", "g", "b", Position.CLOSED)
+                .addLine("L", "c", "a")
+                .addSource("G", "g")
+                .buildDefinition());
+        scenario.setReading("Q1", Reading.INTERMEDIATE)
+                .setReading("Q2", Reading.INTERMEDIATE)
+                .addPermit(closeDevice("Q3"), Phase.OVERDUE);
+
+        assertThat(scenario.getExpectedCodes(openDevice("B"))).containsExactly(ReasonCode.BYPASS_REMOVAL);
+        assertThat(getReasons(openDevice("B")))
+                .singleElement()
+                .satisfies(reason -> assertThat(reason.undecided()).isFalse());
     }
 
     @Test

@@ -186,7 +186,7 @@ public final class ProofSearch implements Prover {
             if (!(result instanceof Solution.Witness witness)
                     || witness.literals().stream()
                             .noneMatch(literal -> literal.atom().frame().mode() == Mode.UNKNOWN_SELECTED)
-                    || !(proveForPositions(claim.formula(), claim.facts(), witness.activePoints())
+                    || !(proveForPositions(claim.formula(), claim.facts(), addClosedDevices(witness, claim.facts()))
                             instanceof Solution.Witness safe)) {
                 return result;
             }
@@ -194,6 +194,15 @@ public final class ProofSearch implements Prover {
                     claim.formula(), claim.facts(), new Step.UnknownValues(new IntOpenHashSet(safe.activePoints())));
         }
         return result instanceof Solution.Proof ? result : new Solution.Undecided();
+    }
+
+    /** A device that reads CLOSED with a permit to close stays closed, although a witness may leave it open. */
+    private static IntList addClosedDevices(Solution.Witness witness, Facts facts) {
+        IntList points = new IntArrayList(witness.activePoints());
+        IntStream.of(facts.state().listOutstandingDevices())
+                .filter(device -> facts.getStatus(device) == (Status.ACTIVE | Status.CLOSE_PERMIT))
+                .forEach(points::add);
+        return points;
     }
 
     private Solution solveSelection(Formula formula, Facts facts, Step.Selection selection) {
