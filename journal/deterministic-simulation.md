@@ -64,3 +64,5 @@ although any change of timing gives a seed another execution: `MembershipFailure
 | Station link | 1 to 10,000 | 78,253 | 6,910,761 | 1,374,953 |
 | IEC 104 with real RTU behaviors | 1 to 10,000 | 77,770 | 8,535,555 | 1,278,938 |
 | Holds, model updates and orders | 1 to 1,000 | 8,053 | 748,845 | 161,468 |
+
+On a26917d5, seeds 10,001 to 15,000 of the first two tests and 10,001 to 10,500 of the third passed too.
