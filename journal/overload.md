@@ -46,3 +46,29 @@ and once took 7.4 s. We did not isolate that tail. In the first run, the hypervi
 
 The tenfold restoration on c6d53cb6, with three replicas and other evaluator changes, had no 503, and none of its 11,847 dispatches and
 9,525 emergency requests failed. Their p99 was still 1.6 and 1.3 s. One probable cause: an urgent request passes only its own user's requests.
+
+## Urgent requests pass other users
+
+That cause was real, and there were two more. An override, which an emergency opening may need, was shed like any request: 57% of them
+failed. And a third of the routine commands are openings, so one urgent class still overloads a leader by itself.
+
+`RequestPriority` now has three levels. Strict priority would give the thread to a user who floods it with openings, so `FairQueue` lets
+a user take 8 turns in advance for each level. In the long run a user still has one share.
+
+| Overloaded tenfold restoration | p99 of dispatches and emergency requests | Failed overrides |
+| --- | --- | --- |
+| Before (a4b55284) | 1,264 and 1,353 ms | 694 of 1,219 |
+| After, with the [offloading](two-tiers.md#workers-search-first-while-the-state-thread-is-busy) of b5ac6570 | 76 to 210 ms in each 5 s under a settled leader | 0 of 2,521 |
+
+In the 5 s after a change of leader their p99 was still 0.4 to 6 s. The new leader is several times slower at first, so that the urgent requests
+alone overloaded it. Its compiler was busy, and conflicts had twice their usual share. A replay showed only a fifth more steps with a new
+permit index, so we suspect the compiler: a follower never runs attempts with hints.
+
+## A collapse through the second tier
+
+With the lower first limit, one run fell to 120 attempts a second and stayed there. Hard requests arrived faster than the workers served
+them. Hundreds reached their timeout together, and each made a last attempt of 40,000 steps in a task of its own. Commits waited up to 1.1 s behind
+those tasks. We infer that stations turned stale, which makes every request hard.
+
+All attempts now run in the sequencer's passes, which yield after 1 ms, and a request that is not urgent gets 429 if 16 others wait for a
+worker. In the three overloaded runs since, the mean commit time stayed near 10 ms. The two changes were not measured apart.

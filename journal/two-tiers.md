@@ -48,3 +48,33 @@ formulas with an identity across threads, and adds to the kernel.
 A routine request takes 85 us of evaluator time at the median. Its profile is flat: checking proofs and building supports 25%,
 searching 23%, the permit index 14%, the permit's basis 10%, affected sections 6%. With no search at all, one thread would decide
 about 12,000 requests a second. 20,000 needs kernels on several threads, by the same next step.
+
+## Workers search first while the state thread is busy
+
+At [tenfold restoration](state-thread.md#tenfold-restoration) searches took 52% of a saturated state thread, mostly in requests below
+the first limit. We recorded 38,128 decisions of such a run, and replayed them through both tiers on one thread of a loaded machine,
+with three workers that lag by 30 changes. Mean CPU time of a request in us, with the prover of cd228e0a:
+
+| First limit, steps | Requests on a worker | State thread | Workers |
+| --- | --- | --- | --- |
+| 40,000 | 1% | 974 | 368 |
+| 4,000 | 8% | 621 | 846 |
+| 0 | 92% | 351 | 1,070 |
+
+So the limit is now 10,000 steps, and 0 while decisions take over a fifth of the state thread and a worker is nearly free. A fixed 0
+would add two hand-offs to every request, and half as much CPU time again.
+
+**The cluster gained much less than the replay.** An attempt with hints took 0.6 to 0.8 ms there. The replay's worker had just loaded the
+same part of the model into the core's caches. In the cluster the workers probably also slow the state thread, through shared cores.
+Each row is one run with other hosts or a newer prover, so the gains are not isolated.
+
+| Change | Searched on a worker first | Requests decided each second, of 1,040 |
+| --- | --- | --- |
+| None | 0 | about 700 |
+| The state thread hands each search to a free worker | about half | about 900 |
+| A worker takes its next search from a queue | about three quarters | about 950 |
+
+**Checking proofs on the worker: not built.** With hints the state thread has a flat profile. Of its samples, the regions and candidates of
+conflicts take 16%, updating the permit index 10%, checking proofs 9%, and texts and affected sections 10%. A worker's kernel could hand
+over a support for each proof and region. We estimate that this saves a fifth, or a third with the texts. It needs an identity for each
+claim and view in the kernel, and still fails for proofs that read a list of all earths or traveling devices.
