@@ -261,7 +261,9 @@ public final class Sequencer {
         long maxDelayMs = delayLimit.getLimitMs(nowMs);
         for (QueuedRequest request : queue.removeExpiredItems(
                 queued -> nowMs - queued.arrivalLogTimeMs() > maxDelayMs, queue.getSize() - MAX_REQUESTS_PER_PASS)) {
-            shedRequest(request, "The request waited more than " + maxDelayMs + " ms at the leader");
+            if (needsDecision(request)) {
+                shedRequest(request, "The request waited more than " + maxDelayMs + " ms at the leader");
+            }
         }
     }
 
