@@ -16,6 +16,7 @@ import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.iec104.asdu.Asdu;
 import io.interlock.iec104.asdu.AsduType;
 import io.interlock.iec104.asdu.Cause;
+import io.interlock.iec104.asdu.InformationObject;
 import io.interlock.iec104.asdu.TimeTag;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
@@ -132,6 +133,16 @@ class Iec104PollTest extends AbstractIec104Test {
 
         relayEvents();
         assertThat(leader.getValues("A.Q0")).endsWith(OPEN);
+    }
+
+    @Test
+    void reportsNoMovementForAnEventOfTheOtherConnection() {
+        linkStation(Map.of());
+        relayEvents(CLOSING_EVENT);
+        station.sendEvent(AsduType.M_DP_TB_1, 1, InformationObject.DOUBLE_OFF);
+        runForMs(650);
+
+        assertThat(leader.getPassedPositions("A")).isEmpty();
     }
 
     @Test

@@ -27,7 +27,7 @@ final class MonitoredObject {
     private int rawValue;
     private MovementFilter movements = new MovementFilter();
 
-    /** True if {@link #latestEvent} arrived on this connection, and shows no new movement. */
+    /** True if {@link #latestEvent} may precede the latest movement that this connection has shown. */
     private boolean isEventOutdated;
 
     /** The merged data of unknown age that arrived since the last poll was sent, if {@link #hasDataSincePoll}. */
@@ -118,7 +118,7 @@ final class MonitoredObject {
     boolean applyEvent(int eventValue, long nowNs) {
         boolean wasChange = latestEvent.isChange();
         if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
-            if (latestEvent.isPresent() && (latestEvent.isAdopted() || !isEventOutdated)) {
+            if (latestEvent.isPresent() && !isEventOutdated) {
                 station.publishPassedValue(pointIndex, latestEvent.getRawValue());
             }
             latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue));
@@ -130,6 +130,12 @@ final class MonitoredObject {
             station.getMonitor().recordChange(latestEvent);
         }
         return applyUndatedValue(eventValue);
+    }
+
+    /** Applies {@link #latestEvent} of another gateway, whose replies may have overtaken it. */
+    void applyAdoptedEvent() {
+        isEventOutdated = true;
+        applyUndatedValue(latestEvent.getRawValue());
     }
 
     /** Applies a value of unknown age, and returns true if a poll should follow at once. */

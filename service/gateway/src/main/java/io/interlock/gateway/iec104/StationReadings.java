@@ -110,9 +110,7 @@ final class StationReadings {
 
     /** Makes the object of {@code event} unknown now instead of at the next poll, because the other gateway may have failed. */
     void applyAdoptedEvent(UnconfirmedEvent event) {
-        objects.stream()
-                .filter(object -> object.hasEvent(event))
-                .forEach(object -> object.applyUndatedValue(event.getRawValue()));
+        objects.stream().filter(object -> object.hasEvent(event)).forEach(MonitoredObject::applyAdoptedEvent);
     }
 
     void publishPoint(int index) {
