@@ -68,7 +68,7 @@ public final class OpenApiDocument {
                 .putObject("default")
                 .put(
                         "description",
-                        "4xx: bad input. 429: overload. 503: the outcome is unknown until a retry settles it.")
+                        "4xx: bad input. 429 (overload) and 503: the outcome is unknown until a retry settles it.")
                 .putObject("content")
                 .putObject(Problem.MEDIA_TYPE)
                 .set("schema", schemas.describeType(Problem.class));
