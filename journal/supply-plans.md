@@ -104,3 +104,45 @@ The reference knows no rule, so it is not established that any permitted sequenc
 | 1 | 174: median 0.33 s, max 0.99 s | 38 ms, 231 ms | 7 of 3,921 |
 
 No command missed 250 ms. One pair of runs on a busy machine cannot tell whether the plans lengthened the tail.
+
+## Unknown switches, ties and commands in doubt
+
+A trace of every check showed that the loads of seeds 36 and 54 were reachable. Each row adds to the previous one; cells are missed loads.
+
+| Change | Seed 36 | 54 | 82 | 86 | 105 | Seeds 1 to 180: first plan, second |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 71 | 22 | | | | |
+| No bypass around an unknown switch that is unloaded already. It had closed a whole ring, which sectionalizing then cut | 0 | | | | | |
+| Close the dead disconnectors of a route as far as the next *open* breaker, not the next breaker | 0 | 1 | 13 | 37 | 13 | 810, 117 |
+| Isolate an unknown breaker between two routes. Each new plan had again counted the busbar behind it as possibly live | 0 | 1 | 0 | 1 | 1 | 208, 49 |
+
+Seeds 181 to 300 were then run as new data: 48 of 117,635 loads were missed, and one seed misses the target. In seed 227 (97.85%) the
+plan isolates a tapped line that the reference uses for 18 loads. Whether the rules permit its use was not established.
+
+**French storms.** Most missed loads have a second line disconnector, normally open, as their only standby supply. The planner took
+each normally open disconnector for the isolation of equipment out of service. It is now a tie if both sides are normally supplied.
+Seeds 1 to 300 of the generated grid are unchanged.
+
+| Restored, % | Seed 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| With an overlay that keeps all switches and adds earths, sensors and synchronizers: before | 97.8 | 98.1 | 97.9 | | | |
+| after | 99.5 | 99.8 | 99.4 | 99.4 | 99.4 | refused |
+| Without an overlay: before | 97.4 | 96.7 | 96.9 | refused | | |
+| after | 97.9 | 97.0 | 97.1 | refused | 98.3 | 97.7 |
+
+Without an overlay, the model has no synchronizer and lacks 16,000 disconnectors. The reference then counts loads beside a generator
+breaker with an unknown position, which no rule lets anyone energize, and loads in silent stations, which have no earthing switch to exclude them.
+The two refusals are still open. Both depend on a switch in a silent station, where `StepDependencies` stops looking.
+
+Seed 2 also showed a load that went dark unannounced: it kept another possible path. The side effects now name each load behind an
+opened switch that may have carried supply. Without sensors that is 1,048 French loads, and with them none in the generated storm.
+
+**Commands in doubt.** After a restoration benchmark with 116 such commands, 40 clients ran the 332 orders of one plan on the cluster.
+321 completed, and the loads without supply fell from 1,557 to 661. Three were refused by a permit that the study had dropped, and
+each new plan would have repeated them. On that recorded state, on a busy machine:
+
+| Study | Refused steps | Restored loads | Warm plan, s |
+| --- | --- | --- | --- |
+| Drops all permits | 3 | 919 promised | 0.4 |
+| Keeps those in doubt | 0 | 900 | 1.3 to 1.6 |
+| **The same, and tries no other sequence after a conflict** | 0 | 900 | 0.5 to 0.7 |
