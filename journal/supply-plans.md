@@ -146,3 +146,12 @@ each new plan would have repeated them. On that recorded state, on a busy machin
 | Drops all permits | 3 | 919 promised | 0.4 |
 | Keeps those in doubt | 0 | 900 | 1.3 to 1.6 |
 | **The same, and tries no other sequence after a conflict** | 0 | 900 | 0.5 to 0.7 |
+
+`scripts/bench-plans USER_COUNT --duration 60`, seeds 1 to 3, with all processes on one 8-core EPYC virtual machine. The first two rows
+alternated; the last ran afterwards.
+
+| Users who plan without a pause | Median plan, s | Slowest, s | Commands' p99, ms | Maximum, ms |
+| --- | --- | --- | --- | --- |
+| 0 | | | 9 / 11 / 11 | 76 / 204 / 42 |
+| 1, keeping commands in doubt | 0.48 / 0.66 / 0.39 | 4.4 / 2.6 / 1.1 | 18 / 83 / 11 | 102 / 339 / 65 |
+| **1, and no other sequence after a conflict** | 0.36 / 0.40 / 0.49 | 1.7 / 1.4 / 1.1 | 14 / 18 / 22 | 99 / 165 / 45 |

@@ -188,8 +188,11 @@ final class Energizer {
         if (!plan.moveDevice(hop.device(), Action.CLOSE)) {
             PlanBuilder.Obstacle refusal = plan.getObstacle();
             // Opening breakers only moves a conflict with a command in doubt to their closing, at a high search cost.
-            boolean isConflict = refusal.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.PERMIT_CONFLICT);
-            if (isConflict || !plan.tryWithOverrides(Set.of(ReasonCode.DISCONNECTOR_CHARGING), () -> closeSeparately(hop, refusal))) {
+            boolean isConflict =
+                    refusal.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.PERMIT_CONFLICT);
+            if (isConflict
+                    || !plan.tryWithOverrides(
+                            Set.of(ReasonCode.DISCONNECTOR_CHARGING), () -> closeSeparately(hop, refusal))) {
                 recordRefusal(hop, refusal);
                 return false;
             }
