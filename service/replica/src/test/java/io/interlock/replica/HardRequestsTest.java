@@ -193,7 +193,8 @@ class HardRequestsTest {
     @Test
     void busyLeaderOffloadsSearchesUntilOneWaitsForEachOtherWorker() {
         leader.setDecisionDurationMs(10);
-        IntStream.range(0, 3).forEach(index -> group.awaitResult(submitEasyRequest("slow" + index)));
+        IntStream.range(0, 11).forEach(index -> group.awaitResult(submitEasyRequest("slow" + index)));
+        assertThat(leader.getCount("interlock.offloaded.requests")).isZero();
         List<CompletableFuture<Resource>> offloaded = IntStream.range(0, 3)
                 .mapToObj(index -> submitEasyRequest("offloaded" + index))
                 .toList();

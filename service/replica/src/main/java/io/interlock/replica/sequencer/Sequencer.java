@@ -23,7 +23,6 @@ import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.FairQueue;
 import io.interlock.replica.admission.QueueDelayLimit;
 import io.interlock.replica.admission.RequestPriority;
-import io.interlock.replica.admission.TimeBudget;
 import io.interlock.replica.archiving.ReceiptKey;
 import io.interlock.replica.clock.TermClock;
 import io.interlock.replica.commit.ReplicaContext;
@@ -49,11 +48,6 @@ public final class Sequencer {
     private static final int MAX_REQUESTS_PER_PASS = 32;
     private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(1);
 
-    /** While decisions take more than this part of the state thread's time, workers search first. */
-    private static final int DECISION_SHARE_DIVISOR = 5;
-
-    private static final long DECISION_WINDOW_NS = MILLISECONDS.toNanos(100);
-
     /** Holds what three replicas admit of one user. */
     private static final int QUEUE_CAPACITY_FACTOR = 3;
 
@@ -63,7 +57,7 @@ public final class Sequencer {
     private final SpeculativeState speculative;
     private final FairQueue<QueuedRequest> queue;
     private final HardRequests hardRequests;
-    private final TimeBudget decisionBudget;
+    private final OffloadPolicy offloadPolicy;
     private final QueueDelayLimit delayLimit = new QueueDelayLimit();
 
     private BiConsumer<Request, Runnable> urgentRequestGate = (request, admission) -> admission.run();
@@ -81,8 +75,7 @@ public final class Sequencer {
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
         hardRequests = new HardRequests(
                 context, workers, pipeline, this::resumeRequest, this::handleRequest, this::schedulePass);
-        decisionBudget = new TimeBudget(
-                DECISION_SHARE_DIVISOR, DECISION_WINDOW_NS, context.getLoop().getMonotonicTimeNs());
+        offloadPolicy = new OffloadPolicy(context.getLoop().getMonotonicTimeNs());
         speculative.startTerm(incarnation);
         pipeline.appendOpenBatch();
     }
@@ -272,7 +265,9 @@ public final class Sequencer {
         if (!needsDecision(request)) {
             return;
         }
-        if (shouldOffloadSearch(request)) {
+        if (offloadPolicy.shouldOffload(
+                        request.submission().request(), context.getLoop().getMonotonicTimeNs())
+                && hardRequests.hasSpareCapacity(request.priority())) {
             context.metrics().offloadedRequests().increment();
             hardRequests.addRequest(request, nowMs);
         } else if (!decideRequest(request, SearchAttempt.FIRST)) {
@@ -283,16 +278,6 @@ public final class Sequencer {
                 hardRequests.addRequest(request, nowMs);
             }
         }
-    }
-
-    /** A worker's hints delay a request, but save this thread up to two thirds of its work. See journal/two-tiers.md. */
-    private boolean shouldOffloadSearch(QueuedRequest queued) {
-        Request request = queued.submission().request();
-        return (request instanceof Request.Command
-                        || request instanceof Request.Dispatch
-                        || request instanceof Request.ProxyCommand)
-                && decisionBudget.isExhausted(context.getLoop().getMonotonicTimeNs())
-                && hardRequests.hasSpareCapacity(queued.priority());
     }
 
     /** Returns false after it has answered {@code request}, or has deferred it behind the request that it repeats. */
@@ -319,7 +304,7 @@ public final class Sequencer {
     }
 
     private void recordDecisionDuration(long startNs, long endNs) {
-        decisionBudget.chargeInterval(startNs, endNs);
+        offloadPolicy.recordAttempt(startNs, endNs);
         Duration duration = Duration.ofNanos(endNs - startNs);
         context.metrics().decisionDuration().record(duration);
         if (duration.toMillis() > SLOW_DECISION_MS) {
