@@ -40,7 +40,7 @@ The parts of B, as the rise in mean steps with one removed:
 
 ## Second round: the tail
 
-We attributed the steps of each request above 40,000 to its claims, and read the search of the costliest. Two traces joined the
+We attributed the steps of each request above 40,000, then the limit of the first tier, to its claims, and read the search of the costliest. Two traces joined the
 gate: `bench --scenario blackout,degraded --seed 303`, and a restoration with 90% silence, 1,000 permits and 5,000 holds (seed 911).
 
 Mean steps; undecided requests. Each row adds one change to the row above, so its own gain is the difference.
@@ -76,7 +76,33 @@ and none. Its worst request went from 2,559,838 to 237,778 steps.
 - **Supports (8, 9).** A support held every closed switch that the search of a blocked component had passed. That of a long loop was
   too large to watch, so each opening in a silent station proved all such permits of the grid again. In 80 s of a tenfold restoration
   with 3,500 permits (38,128 requests, not in the gate), the mean went from 2,804 to 2,517 steps with row 8, 2,258 with row 9 and
-  2,095 with row 10. Requests above the first tier went from 406 to 295, 211 and 210. One is undecided.
+  2,095 with row 10. Requests above 40,000 steps went from 406 to 295, 211 and 210. One is undecided.
+
+### In time
+
+a4b55284 against daeb5eea, alternately, on 8-core virtual machines whose speed varied twofold. Cells list all three runs.
+`scripts/replay --passes 7`, thread CPU time:
+
+| Trace | Mean before, us | Mean after | Maximum before, ms | Maximum after |
+| --- | --- | --- | --- | --- |
+| Routine | 198, 196, 125 | 161, 141, 165 | 25, 24, 17 | 9, 8, 10 |
+| Restoration | 441, 395, 476 | 531, 540, 532 | 110, 100, 120 | 33, 37, 37 |
+| The same, in a process of its own | 719, 680, 332 | 455, 274, 296 | 200, 187, 84 | 30, 18, 19 |
+| Crowded | 2,277, 1,706, 2,420 | 817, 874, 884 | 756, 556, 807 | 63, 70, 76 |
+| Blackout | 1,752, 1,716, 1,650 | 828, 818, 803 | 307, 301, 241 | 20, 21, 20 |
+| French-like | 1,091, 1,056, 1,080 | 521, 485, 586 | 172, 172, 147 | 42, 34, 54 |
+
+The two restoration rows disagree, and we did not find why. These runs show no gain for the median routine request.
+
+`bench --https --warm-up 15 --duration 20`, seeds 921 to 923, with all processes on one such machine. The later version also has
+changes to the second tier and to the JVM's options, so the evaluator is not the only cause.
+
+| Load | Version | p99, ms | An empty entry's p99 | Maximum, ms | Undecided, % |
+| --- | --- | --- | --- | --- | --- |
+| `--scenario blackout,degraded` | before | 102, 41, 38 | 67, 31, 28 | 287, 245, 238 | 0.46, 0.23, 0.18 |
+| | after | 22, 23, 26 | 12, 14, 13 | 47, 46, 54 | 0, 0, 0 |
+| Restoration, `--silent 50 --permits 1000 --holds 5000` | before | 105, 527, 66 | 69, 804, 57 | 299, 993, 268 | 0.65, 0.85, 0.76 |
+| | after | 30, 55, 14 | 20, 31, 7 | 175, 219, 27 | 0, 0, 0 |
 
 ### What failed
 
