@@ -105,6 +105,7 @@ and one came 62 ms after its return. With proxies it was 221 of 221. The fault c
 | A select within 100 ms of a gateway's pause | It was dated from the start of the pause. | Only executes are. |
 
 Five more followed a restart of the whole cluster on 8 saturated cores, 5.2 to 6.0 s after it: the cold leader left selects waiting for 1 to 2.1 s.
+Two later runs of that seed had no false refusal, but still missed `RECOVERY` after both restarts, with up to 15 s.
 
 ## Broadcast interrogations
 

@@ -60,7 +60,8 @@ simulator's record, after a fault check of IEC 104 stations with pauses, kills a
 | Every replaced event counts | 3,369 | up to 11 | Refreshes and movements from before the reply |
 | `MovementFilter` counts the movements that replies have shown first, and ignores events before the second reply | 6,091 | up to 13 | After an overflow, the second poll follows within 50 ms, before the backlog ends. The closed contact of a pair alone showed OPEN during travel. |
 | A pair needs both contacts; events within 2 s of one that preceded the stream's first reply are ignored | 5,261 | 0 | |
-| The same in a restoration | 4,819 | 2 | An overtaken event that the other gateway had passed on. Such an event no longer counts. |
+| The same in a restoration | 4,819 | 2 | An overtaken event that the other gateway had passed on |
+| Such an event does not count; the same seed | 4,912 | 0 | |
 
 The first two counts are upper bounds: the script then also missed some true trips. Ignoring all events for 2 s or 500 ms after the first
 reply lost a real trip in `PilotSimulationTest`. A station with a backlog always sends some of it before that reply, and a quiet one does not.
