@@ -4,7 +4,9 @@ import static io.interlock.core.kernel.logic.Formula.allOf;
 import static io.interlock.core.kernel.logic.Formula.anyOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.explain.oracle.RandomScenario;
+import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Domain;
@@ -29,6 +31,8 @@ import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -103,6 +107,44 @@ class InferenceTest {
                 }
             }
         });
+    }
+
+    /**
+     * <pre>
+     * s -+- U1 (unknown) - a - B1 - x (barrier)
+     *    |                 +-- B2 - y - B3 -+
+     *    +- U2 (unknown) ------------------ b
+     * </pre>
+     */
+    @Test
+    void recordsThePathThroughAnEarlierBlockedComponent() {
+        Scenario scenario = new Scenario(new TestNetworkBuilder()
+                        .selectStation("S")
+                        .addNodes("s", "a", "x", "y", "b")
+                        .addBreaker("U1", "s", "a", Position.OPEN)
+                        .addBreaker("U2", "s", "b", Position.OPEN)
+                        .addBreaker("B1", "a", "x", Position.CLOSED)
+                        .addBreaker("B2", "a", "y", Position.CLOSED)
+                        .addBreaker("B3", "y", "b", Position.CLOSED)
+                        .buildDefinition())
+                .setReading("U1", Reading.STALE)
+                .setReading("U2", Reading.STALE);
+        model = scenario.getModel();
+        Support.Recorder recorder = new Support.Recorder();
+        int start = model.getNodes().requireIndex("s");
+        Barrier barrier = new Barrier(Feature.NONE, IntSet.of(model.getNodes().requireIndex("x")));
+
+        assertThat(new Traversal(model, new WorkMeter())
+                        .listRegion(
+                                new Facts(scenario.getState()).withRecorder(recorder),
+                                Frame.CONDUCTING,
+                                start,
+                                barrier,
+                                Long.MAX_VALUE)
+                        .toIntArray())
+                .containsExactly(start);
+        assertThat(new Support(recorder).getKeys().intStream().mapToObj(model.getPoints()::getId))
+                .containsOnly("B1", "B2", "B3");
     }
 
     @Test
