@@ -50,7 +50,7 @@ The tenfold restoration on c6d53cb6, with three replicas and other evaluator cha
 ## Urgent requests pass other users
 
 That cause was real, and there were two more. An override, which an emergency opening may need, was shed like any request: 57% of them
-failed. And a third of the routine commands are openings, so one urgent class still overloads a leader by itself.
+failed. And at 8,000 commands/s the openings alone overloaded the leader, and 20 of 218 dispatches failed behind them.
 
 `RequestPriority` now has three levels. Strict priority would give the thread to a user who floods it with openings, so `FairQueue` lets
 a user take 8 turns in advance for each level. In the long run a user still has one share.
@@ -58,17 +58,22 @@ a user take 8 turns in advance for each level. In the long run a user still has 
 | Overloaded tenfold restoration | p99 of dispatches and emergency requests | Failed overrides |
 | --- | --- | --- |
 | Before (a4b55284) | 1,264 and 1,353 ms | 694 of 1,219 |
-| After, with the [offloading](two-tiers.md#workers-search-first-while-the-state-thread-is-busy) of b5ac6570 | 76 to 210 ms in each 5 s under a settled leader | 0 of 2,521 |
+| After, with [offloading](two-tiers.md#workers-search-first-while-the-state-thread-is-busy) and a newer prover (daeb5eea) | 51 to 243 ms in 16 of 19 intervals of 5 s | 0 of 2,002 |
 
-In the 5 s after a change of leader their p99 was still 0.4 to 6 s. The new leader is several times slower at first, so that the urgent requests
+At 8,000 commands/s no dispatch failed in three runs, and their p99 was 32 to 56 ms.
+
+The other three intervals had 1,150 ms at a model activation, and 1,968 and 466 ms after a leader kill. A new leader is several times slower at first, so that the urgent requests
 alone overloaded it. Its compiler was busy, and conflicts had twice their usual share. A replay showed only a fifth more steps with a new
 permit index, so we suspect the compiler: a follower never runs attempts with hints.
 
 ## A collapse through the second tier
 
-With the lower first limit, one run fell to 120 attempts a second and stayed there. Hard requests arrived faster than the workers served
-them. Hundreds reached their timeout together, and each made a last attempt of 40,000 steps in a task of its own. Commits waited up to 1.1 s behind
-those tasks. We infer that stations turned stale, which makes every request hard.
+With the lower first limit, one run fell to as few as 120 attempts a second, and did not recover. Hard requests arrived faster than the
+workers served them. At its timeout each made a last attempt of 40,000 steps, in a task of its own, and commits took up to 1.1 s on average.
+We infer that telemetry waited as long, so that stations turned stale, which makes every request hard.
 
 All attempts now run in the sequencer's passes, which yield after 1 ms, and a request that is not urgent gets 429 if 16 others wait for a
-worker. In the three overloaded runs since, the mean commit time stayed near 10 ms. The two changes were not measured apart.
+worker. In the next overloaded run, the mean commit time stayed under 14 ms. The two changes were not measured apart.
+
+Shedding a delayed request without looking up its key would save 6% of an overloaded state thread. We tried that in b5ac6570, and reverted it:
+a retry must get its logged decision wherever that is affordable.

@@ -73,5 +73,43 @@ dispatch caused. Four replicas each reported 12 false mismatches. A replica used
 
 ## After a model activation
 
-On c6d53cb6, single decisions within 2 s of an activation took 263, 342 and 567 ms. We suspect the rebuilding of the permit index, but
-did not profile it.
+On c6d53cb6, single decisions within 2 s of an activation took 263, 342 and 567 ms. The activation itself takes about 60 ms. It also empties the support
+cache, so every permit was unproven, and attempts took nearly three times as long for 5 s.
+
+An approval now first proves the outstanding permits on the new model, in the background. In a tenfold restoration at 300 commands/s, the longest
+request then took 132 ms, and answers were late for 1 s. In overloaded runs it was still 175 and 256 ms. The state thread and each worker
+rebuild their permit index at once, and collector pauses of up to 54 ms followed. The next step is to hand over the prepared index too.
+
+## Tenfold restoration
+
+**Roofline.** The load has 1,040 requests a second. Telemetry and commits take 15% of the state thread, and collector pauses 11%. A p99 of 25 ms
+needs that thread about half idle, which leaves 0.25 ms for a request. On a4b55284 one took 1.1 ms, of which
+[offloading](two-tiers.md#workers-search-first-while-the-state-thread-is-busy) and a cheaper prover left 0.6 to 0.8 ms. A step takes 0.33 us on these hosts, even in a replay.
+
+The recorded trace had hidden this: with 3,500 outstanding permits, a request took 4,000 steps instead of 2,100.
+
+| Suspect | Finding |
+| --- | --- |
+| Conflict checks | Over half of the state thread. **The next bottleneck:** it still finds their regions and checks their proofs |
+| The collector | 700 MB/s fill the young generation of 64 MB 12 times a second. With 256 MB, 1 GB or ZGC, the leader was still overloaded. Pauses at 1 GB took 50 ms |
+| HotSpot's inlining limits; compact object headers | 4% faster; 7% slower, in a replay |
+| The workers' copies | Applying entries takes 12% of the workers' time, and updating their indices 17%. Under 1% of the searches are repeated |
+| The load generator | Under half of its 4 cores |
+| The hosts | One leader's attempt went from 0.21 to 0.42 ms while it compiled a model. The hypervisor took 20% of another's time; we replaced that host |
+| Scans | Each ended permit at a station with a doubt alarm sorted all dispatched permits, on every copy of the state. Fixed |
+
+At 300 commands/s the thread is 35% busy with attempts, and most intervals of 5 s had a p99 of 33 to 59 ms. Outside the activation and the kill,
+three stalls of 250 to 400 ms came 14 and 24 s apart. They delayed empty entries too, and no collector pause explains them. We suspect
+snapshots, but did not isolate the cause.
+
+## Rudmere's size
+
+In a restoration the state thread is a tenth busy, and a p99 of 18 or 22 ms compares with 11 or 12 ms for an empty entry. The 1 to 2% of the requests that
+need a worker probably form that tail, so only cheaper proofs would shorten it. With half of the stations silent, 1,000 permits and 5,000 holds, the p99
+fell from 166 to 80 ms between a4b55284 and b5ac6570, with different seeds.
+
+The longest request on the state thread took 12 to 49 ms, against a target of 5. That figure includes cold code and collector pauses of 5 to
+15 ms. A first attempt ends after 10,000 steps, but an attempt with hints checks its proofs without a limit: up to 256,532 steps in the tenfold trace.
+
+Capacity has the same [roofline](#roofline-of-the-missed-targets) as before. A routine attempt takes 0.12 to 0.2 ms on these hosts, and at three times
+the capacity, receiving and shedding take another third of the thread.

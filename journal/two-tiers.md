@@ -53,7 +53,7 @@ about 12,000 requests a second. 20,000 needs kernels on several threads, by the 
 
 At [tenfold restoration](state-thread.md#tenfold-restoration) searches took 52% of a saturated state thread, mostly in requests below
 the first limit. We recorded 38,128 decisions of such a run, and replayed them through both tiers on one thread of a loaded machine,
-with three workers that lag by 30 changes. Mean CPU time of a request in us, with the prover of cd228e0a:
+with three workers that lag by 30 changes. Mean CPU time of a request in us, with a draft of cd228e0a:
 
 | First limit, steps | Requests on a worker | State thread | Workers |
 | --- | --- | --- | --- |
@@ -62,17 +62,22 @@ with three workers that lag by 30 changes. Mean CPU time of a request in us, wit
 | 0 | 92% | 351 | 1,070 |
 
 So the limit is now 10,000 steps, and 0 while decisions take over a fifth of the state thread and a worker is nearly free. A fixed 0
-would add two hand-offs to every request, and half as much CPU time again.
+would add two hand-offs to every request, and check each easy one twice.
 
 **The cluster gained much less than the replay.** An attempt with hints took 0.6 to 0.8 ms there. The replay's worker had just loaded the
 same part of the model into the core's caches. In the cluster the workers probably also slow the state thread, through shared cores.
 Each row is one run with other hosts or a newer prover, so the gains are not isolated.
 
-| Change | Searched on a worker first | Requests decided each second, of 1,040 |
+| Change | Searched on a worker first | Failed requests, before any activation or kill |
 | --- | --- | --- |
-| None | 0 | about 700 |
-| The state thread hands each search to a free worker | about half | about 900 |
-| A worker takes its next search from a queue | about three quarters | about 950 |
+| None (a4b55284) | 0 | 38% |
+| The state thread hands each search to a free worker; a newer prover | about half | 8.9% |
+| A worker takes its next search from a queue; a newer prover | about three quarters | 5.4% |
+| Only a newer prover, and no profiler (daeb5eea) | not recorded | 1.8% |
+
+**Cheap requests gain nothing.** At 8,000 commands/s on 420 stations, one leader decided 2,457 a second with offloading and 2,378 almost
+without. So `OffloadPolicy` also requires a mean attempt of 0.4 ms, which saves the workers' CPU time. We added that condition after a run
+without offloading had reached 3,878, but that run had another host as its leader.
 
 **Checking proofs on the worker: not built.** With hints the state thread has a flat profile. Of its samples, the regions and candidates of
 conflicts take 16%, updating the permit index 10%, checking proofs 9%, and texts and affected sections 10%. A worker's kernel could hand
