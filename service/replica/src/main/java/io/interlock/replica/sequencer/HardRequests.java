@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 final class HardRequests {
     private static final Logger LOGGER = LoggerFactory.getLogger(HardRequests.class);
 
-    /** From the arrival of a request to its last attempt. It leaves time for a commit within the 250 ms. */
-    static final long MAX_SEARCH_TIME_MS = 180;
+    /** From the arrival of a request to its last attempt. It leaves time for that attempt and two round trips between sites. */
+    static final long MAX_SEARCH_TIME_MS = 150;
 
     /** Also for a request that has waited long for its first attempt. */
     private static final long MIN_SEARCH_TIME_MS = 30;
