@@ -113,3 +113,12 @@ The longest request on the state thread took 12 to 49 ms, against a target of 5.
 
 Capacity has the same [roofline](#roofline-of-the-missed-targets) as before. A routine attempt takes 0.12 to 0.2 ms on these hosts, and at three times
 the capacity, receiving and shedding take another third of the thread.
+
+**The main job did not get slower.** `scripts/compare` alternated a4b55284 and 99058aeb, which also has a newer prover, on a shared machine of 32
+cores, with `--warm-up 12 --duration 15 --seed 341`. Other work loaded it in the routine runs, whose p99 was at most 1.24 times an empty entry's.
+
+| ms | a4b55284 | 99058aeb |
+| --- | --- | --- |
+| Restoration, p99 | 48 / 18 / 13 | 23 / 14 / 17 |
+| Restoration, maximum | 226 / 211 / 76 | 32 / 23 / 22 |
+| Routine, p99 | 25 / 25 / 25 | 14 / 69 / 10 |
