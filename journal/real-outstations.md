@@ -100,3 +100,12 @@ reports ages that are 0.2 to 0.4 s too low, because log time advances only with 
 The storm's p99 on 32 idle cores was 8.1, 8.5 and 8.6 ms, against 66, 8.4 and 49 for 2.0.0, run alternately. With a VM for each process
 (replicas 4 cores, gateways 2, a round trip of 3 ms) it was 14 and 52 ms, with an empty entry at 12 and 48. The station link had
 33 and 29 ms there, in a run that a file transfer may have disturbed. Those machines cannot judge a target of 10 ms.
+
+## A deferred poll at a station that answers in batches
+
+Mixed seed 4779 of 10,000 failed liveness on 29728dbf. Its RTU answers every 0.8 s and ignores each fourth select. A poll waited for an outstanding
+select as long as the previous reply's duration allowed. A deferred poll arrives at any point of a batch, so the durations were 218 to 718 ms, and
+a short one allowed too long a wait. The leader changed gateway without any fault, which we attribute to that stream's age, and four commands stayed in doubt.
+The wait now follows the longest recent duration, which decays by a sixteenth with each reply.
+
+A change of gateway still leaves the commands of the previous one in doubt, although that gateway may later learn their results.

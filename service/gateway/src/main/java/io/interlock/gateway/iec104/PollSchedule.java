@@ -24,6 +24,9 @@ final class PollSchedule {
     /** A single slow reply is more likely a pause or a burst of events than a wrong setting. */
     private static final int SLOW_REPLIES_BEFORE_PROBLEM = 2;
 
+    /** The longest duration loses one part in this many with each shorter reply, so that one pause does not shorten deferrals for good. */
+    private static final int LONGEST_DURATION_DECAY_DIVISOR = 16;
+
     private final RequestSender sender;
     private final RandomGenerator random;
     private final long intervalNs;
@@ -31,8 +34,10 @@ final class PollSchedule {
     private long dueTimeNs;
     private long earliestTimeNs;
 
-    /** The last time at which a poll that takes as long as the previous one keeps the readings fresh. */
+    /** The last time at which a poll that takes as long as the longest recent one keeps the readings fresh. */
     private long latestTimeNs;
+
+    private long longestDurationNs;
 
     private @Nullable Long answeredSendTimeNs;
     private boolean isUrgent;
@@ -75,7 +80,11 @@ final class PollSchedule {
     void recordReply(long nowNs) {
         long durationNs = nowNs - sendTimeNs;
         answeredSendTimeNs = sendTimeNs;
-        latestTimeNs = sendTimeNs + Math.min(MAX_DEFERRED_INTERVAL_NS, MAX_AGE_NS - AGE_MARGIN_NS - durationNs);
+        // A station that answers in batches is quick whenever a poll arrives just before a batch.
+        longestDurationNs = Math.max(
+                durationNs,
+                Math.min(MAX_AGE_NS / 2, longestDurationNs - longestDurationNs / LONGEST_DURATION_DECAY_DIVISOR));
+        latestTimeNs = sendTimeNs + Math.min(MAX_DEFERRED_INTERVAL_NS, MAX_AGE_NS - AGE_MARGIN_NS - longestDurationNs);
         slowReplyCount = durationNs > getMaxReplyDurationNs() ? slowReplyCount + 1 : 0;
         sender.scheduleTimer((isUrgent ? earliestTimeNs : dueTimeNs) - nowNs);
     }

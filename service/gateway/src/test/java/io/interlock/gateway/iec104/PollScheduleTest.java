@@ -1,0 +1,60 @@
+package io.interlock.gateway.iec104;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.iec104.asdu.Asdu;
+import java.time.ZoneId;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class PollScheduleTest {
+    private final PollSchedule schedule =
+            new PollSchedule(new IdleSender(), new Random(1), MILLISECONDS.toNanos(500), 0);
+
+    @Test
+    void defersAPollOnlyAsLongAsASlowBatchKeepsTheReadingsFresh() {
+        recordPoll(0, 800);
+        recordPoll(1_400, 200);
+
+        assertThat(isDueWhileBusy(1_400 + 900)).isFalse();
+        assertThat(isDueWhileBusy(1_400 + 1_050)).isTrue();
+    }
+
+    @Test
+    void forgetsOneLongPause() {
+        recordPoll(0, 5_000);
+        for (int index = 10; index <= 40; index++) {
+            recordPoll(index * 500L, 10);
+        }
+
+        assertThat(isDueWhileBusy(20_000 + 1_450)).isFalse();
+    }
+
+    private void recordPoll(long sendTimeMs, long durationMs) {
+        schedule.recordRequest(MILLISECONDS.toNanos(sendTimeMs));
+        schedule.recordReply(MILLISECONDS.toNanos(sendTimeMs + durationMs));
+    }
+
+    private boolean isDueWhileBusy(long timeMs) {
+        return schedule.isDue(true, MILLISECONDS.toNanos(timeMs));
+    }
+
+    private static final class IdleSender implements RequestSender {
+        @Override
+        public boolean isWindowOpen() {
+            return true;
+        }
+
+        @Override
+        public void sendAsdu(Asdu asdu) {}
+
+        @Override
+        public long createTimeTag(ZoneId zone) {
+            return 0;
+        }
+
+        @Override
+        public void scheduleTimer(long delayNs) {}
+    }
+}
