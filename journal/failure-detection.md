@@ -136,7 +136,7 @@ transport; neither was built.
 | Step down 150 ms after followers lose the leader, not 50 | not run | 233, 681 | 68; 8 |
 | Copies | not run | 184, 247 | 0; 0 |
 
-The report alone made the lossy case worse. On [separate machines](../docs/scale.md#three-sites), with 1.0.0 under the same faults at the
+The report alone made the lossy case worse. On [separate machines](separate-machines.md#three-sites-with-200), with 1.0.0 under the same faults at the
 same time, the first fault took 239 to 294 ms before and 141 to 177 ms after. The second took 173 to 311 ms before and 151 to 208 ms after.
 
 ## A leader that no gateway reaches

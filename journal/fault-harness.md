@@ -378,3 +378,20 @@ The storm and the faults both wrote a station's flag `silent`, so the storm ende
 three readings that were really 38 ms old. Faults now silence a station by a long lag, which the storm does not touch.
 
 `FaultRunTest` still has `--planned-outages`, and asserts neither time.
+
+## Checks of version 3.0.0
+
+Every run had the storm, mixed RTU behaviors and the proxy, and was judged by the harness and by a script that shares no code with it. None violated a safety promise.
+
+| Commit | Hardware | Decisions | Timing |
+| --- | --- | --- | --- |
+| a4b55284 | 32 shared cores, 36 faults | 57,878 | 1,035 `ANSWER_TIME` cases; recoveries of 6.6 and 8.2 s |
+| a4b55284 | 5 replicas of 4 cores | 94,881 | 2,948 of 87,813 late; 6 elections without a fault; late for 8 to 9 s after a restart of all replicas |
+| cd228e0a | 32 shared cores, 36 faults | 57,812 | 2,151 `ANSWER_TIME` cases; a recovery of 13.6 s |
+| 29728dbf | 32 shared cores, 36 faults | 53,367 | 677 of 27,968 `ANSWER_TIME` cases; a recovery of 7.5 s |
+| 29728dbf | 5 other replicas of 4 cores | 94,364 | 3,401 of 90,725 late; 7 elections without a fault; late for 13 to 14 s after such a restart |
+
+Reading the kernel, and not these runs, found the one unsound case of this version: a [missed conflict](local-proofs.md) in the lemma for islands.
+
+`SECTION_CHANGE` still has a rare false positive: a chattering contact at a `BATCHED_REPLIES` station was unknown from the issue to the dispatch.
+On separate machines the harness knows no fault times, and reported 9 undeliverable SCADA openings after a gateway's pause.

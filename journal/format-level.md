@@ -51,3 +51,5 @@ after a last decision whose hash covers everything before it.
 **Stored data.** Clusters of 1.0.0 and 2.0.0 were filled through the API, and both their directories and their backups were opened with 3.0.0.
 Decisions, tags, users, rule modes, the model and a retry were unchanged, as were the movements, releases and orders of 2.0.0. Its cancelled order had its
 steps again. The 2.0.0 client read every list while a replica, a gateway and a station were lost. Only `AlarmCode` has new values, on a route that it does not know.
+
+On 32 cores, 29728dbf passes in both orders at the default rate: none of 41,519 requests failed, and the slowest took 179 ms.

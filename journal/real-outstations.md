@@ -106,6 +106,6 @@ The storm's p99 on 32 idle cores was 8.1, 8.5 and 8.6 ms, against 66, 8.4 and 49
 Mixed seed 4779 of 10,000 failed liveness on 29728dbf. Its RTU answers every 0.8 s and ignores each fourth select. A poll waited for an outstanding
 select as long as the previous reply's duration allowed. A deferred poll arrives at any point of a batch, so the durations were 218 to 718 ms, and
 a short one allowed too long a wait. The leader changed gateway without any fault, which we attribute to that stream's age, and four commands stayed in doubt.
-The wait now follows the longest recent duration, which decays by a sixteenth with each reply.
+The wait now follows the longest recent duration, which decays by a sixteenth with each reply. With that, all 10,000 mixed seeds pass.
 
 A change of gateway still leaves the commands of the previous one in doubt, although that gateway may later learn their results.

@@ -85,7 +85,7 @@ They held up emergency openings, so they are gone. A pass that takes over 1 ms n
 so that the loop polls its sockets in between. The effect of this change alone on a recovery was not measured.
 
 Slow checks on an unknown grid remain the problem. When all stations restarted and stayed down for 1.5 s, on
-[three sites](../docs/scale.md#three-sites) under the storm:
+[three sites](separate-machines.md#three-sites-with-200) under the storm:
 
 | Evaluator | Slowest answer of each trial, ms |
 | --- | --- |

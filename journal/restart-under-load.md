@@ -110,3 +110,16 @@ CPU time. The new leader then rebuilds its permit index, and decides the backlog
 
 **The timeout stays at 50 ms.** Five replicas on such machines had six elections without a fault in 11 minutes on a4b55284. Collector pauses of a young JVM reach 53 ms.
 A longer timeout would add directly to the miss above. The two final runs, of 10 minutes with three replicas, had no such election.
+
+## No regression from offloading
+
+Two fault checks on different hosts suggested that recovery after a restart of all replicas had become slower. Four hosts of 8 cores then each ran three builds
+in different orders: `fault-check --restoration --stations 100 --replicas 3 --update-rate 36000 --iec104-percent 0 --faults 2 --kinds KILL_CLUSTER --duration 30 --skip-expiry`.
+
+| Build | Slowest recovery on each host, s |
+| --- | --- |
+| a4b55284 | 6.6 / 5.5 / 9.3 / 4.2 |
+| cc984899 | 4.1 / 4.1 / 5.2 / 7.6 |
+| The same without offloading | 13.0 / 3.5 / 9.6 / 4.3 |
+
+The spread within a build exceeds the differences. Five replicas on their own hosts, and IEC 104 stations, were not compared.

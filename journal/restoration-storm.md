@@ -62,3 +62,50 @@ The fault check found 18 of 279 blocked openings beyond the window: 29.7 s for a
 been silent for 7 s when the leader changed gateway, and the whole age of the new stream's first watermark counted as clock error.
 An IEC 104 stream runs on its gateway's clock, so a snapshot now says when that clock was last compared with log time. Within one
 stream, a late watermark keeps the bound of the one before it.
+
+## Figures of 2.0.0
+
+All processes shared a virtual machine with 8 cores; seeds from 81, 20 s of warm-up and 20 s of measurement.
+
+The targets are a p99 of 10 ms and a maximum of 50 ms, or 250 ms through a leader kill. At most 0.1% of the requests should be refused
+as undecided, or 1% with 1,000 permits. Every load but the first is a restoration. *Full* adds `--permits 1000 --holds 5000`.
+The 42 runs of 2.0.0 had no verification mismatch, and no accident but three that a trip after the dispatch caused.
+
+| Load | Version | p99, ms | Maximum, ms | Failed, % | Blocked openings, % | Undecided, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| Routine: no option | **2.0.0** | 139 / 38 / 136 | 254 / 97 / 203 | 0.0 |  | 0.0-0.3 |
+|  | 1.0.0 | 13 / 16 / 22 | 25 / 53 / 52 | 0.0 |  | 0.0 |
+|  | baseline | 15 / 10 / 9 | 18 / 17 / 26 | 0.0 |  | 0.0 |
+| `--silent 0` | **2.0.0** | 118 / 122 / 96 | 221 / 206 / 156 | 0.0 | 2-8 | 0.4-0.5 |
+|  | 1.0.0 | 11 / 9 / 13 | 26 / 28 / 46 | 0.0 | 2-6 | 0.0 |
+| `--silent 20` | **2.0.0** | 899 / 970 / 388 | fail / fail / 679 | 0.0-0.1 | 1-9 | 0.7-2.4 |
+|  | 1.0.0 | 140 / 150 / 204 | 334 / 248 / 624 | 0.0 | 10-24 | 0.0 |
+| The same, on another machine | **2.0.0** | 212 / 223 / 154 | 353 / 466 / 223 | 0.0 | 3-5 | 0.5-1.4 |
+|  | baseline | fail / fail | fail / fail | 25.3-67.2 | 8-20 | 5.0-7.5 |
+| `--silent 50` | **2.0.0** | fail / fail / fail | fail / fail / fail | 2.5-14.1 | 3-19 | 1.2-2.6 |
+|  | 1.0.0 | fail / fail / fail | fail / fail / fail | 23.1-33.5 | 32-43 | 0.1-0.2 |
+| `--silent 90` | **2.0.0** | 137 / fail / 2,154 | 224 / fail / fail | 0.0-8.5 | 2-4 | 0.3-0.9 |
+|  | 1.0.0 | fail / fail / fail | fail / fail / fail | 26.4-43.3 | 85-87 | 1.0-1.8 |
+| `--kill-leader-after 10` | **2.0.0** | 285 / 663 / 228 | 509 / 1,064 / 336 | 0.0 | 1-5 | 0.5-1.5 |
+|  | 1.0.0 | 144 / 113 / 489 | 206 / 263 / 883 | 0.0 | 15-26 | 0.0-0.3 |
+| Full, `--silent 0` | **2.0.0** | 151 / 152 / 158 | 314 / 470 / 230 | 0.0 | 5-10 | 0.0-0.3 |
+| Full, `--silent 20` | **2.0.0** | fail / fail / fail | fail / fail / fail | 20.3-28.1 | 4-9 | 4.0-4.8 |
+| Full, `--silent 50` | **2.0.0** | fail / fail / fail | fail / fail / fail | 50.5-59.1 | 11-19 | 1.8-3.0 |
+|  | 1.0.0 | fail / fail / fail | fail / fail / fail | 51.1-53.6 | 43-63 | 0.2-0.5 |
+| Full, `--silent 90` | **2.0.0** | fail / fail / fail | fail / fail / fail | 35.1-53.0 | 6-14 | 1.1-2.3 |
+| Beside 60 consoles (`ConsoleBenchmark`) | **2.0.0** | 125 / fail / 132 | 207 / fail / 204 | 0.0-4.1 | 1-5 | 0.3-1.2 |
+| The same machine without them | **2.0.0** | 167 / 315 / 142 | 319 / 786 / 203 | 0.0 | 4-6 | 0.5-1.0 |
+
+The longest request of each restoration held the state thread for 93 to 281 ms; the target is 5. A change in the field reached a console within 492 ms.
+
+Ten minutes of restoration with 20% silent, on a shared machine with 32 cores, had no accident or mismatch. The p99 was 720 ms, 0.3% of the
+commands failed, and 16% of the dispatches were refused with `SECTION_CHANGED`.
+
+### Capacity
+
+The target is 10,000 decisions a second on a large machine.
+
+| Offered load | Commands decided each second | 1.0.0 |
+| --- | --- | --- |
+| `--command-rate 2500 --ramp-up 15 --warm-up 25`, 8 cores | 501 / 1,409 / 1,243 | 2,534 / 2,501 / 2,498 |
+| `--command-rate 10000`, 32 cores, measured separately | 3,265, in one run before the last conflict optimizations | 10,100 |

@@ -116,3 +116,16 @@ warm-up's compiled code. On 740eedb we forced that with `NmethodSweepActivity=20
 of 11,200 compiled methods. The slowest answer was then 49 ms, against 48 to 114 ms with `-XX:-UseCodeCacheFlushing`, so we
 did not add that option. On e378381 the full hour gave 134 ms. In between came the AOT cache, idle checks, fewer compiler
 threads and cheaper retries; we did not isolate which one helped.
+
+## Three sites with 2.0.0
+
+Five replicas and two gateways have 4 cores each, with a round trip of 20 ms between sites. Versions 2.0.0 and 1.0.0 ran at the same time, under
+`TimelineBenchmark` and the routine load. The results predate the proof kernel, except the station restart.
+
+| Fault | Target | Result | 1.0.0 |
+| --- | --- | --- | --- |
+| The leader can send but not receive, 30 times: slowest answer | 250 | 177 | 294 |
+| A site is lost, with 2% packet loss between sites: slowest answer | 250 | 208, in 30 failovers | 311, in 25 |
+| The leader is cut from both gateways, 3 times: stations that turn unknown | none | none | all |
+| All stations restart and are down for 1.5 s, 5 and 10 times: slowest answer | 100 | **89 to 318**: conflict checks | 47 to 137 |
+| One user replays 256 event streams slowly: slowest answer; elections | 250 | 91; none | 220; one |

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 /** Derives barriers from true assumptions about one known world, in which no path may then cross them. */
 class BarrierTest {
-    private static final int NODE_COUNT = 6;
+    private static final int GRAPH_SIZE = 6;
     private static final int SWITCH_COUNT = 5;
     private static final int[] FEATURES = {Feature.SOURCE, Feature.LOAD, Feature.SOURCE | Feature.LOAD, Feature.EARTH};
     private static final View[] VIEWS = {View.CONDUCTING, View.CONDUCTING, View.ISOLATION, View.WITHOUT_BREAKERS};
@@ -63,8 +63,8 @@ class BarrierTest {
     private Scenario createScenario() {
         TestNetworkBuilder builder = new TestNetworkBuilder().addNodes("0", "1", "2", "3", "4", "5");
         for (int index = 0; index < SWITCH_COUNT; index++) {
-            int first = random.nextInt(NODE_COUNT);
-            String second = String.valueOf((first + random.nextInt(1, NODE_COUNT)) % NODE_COUNT);
+            int first = random.nextInt(GRAPH_SIZE);
+            String second = String.valueOf((first + random.nextInt(1, GRAPH_SIZE)) % GRAPH_SIZE);
             Position position = random.nextBoolean() ? Position.CLOSED : Position.OPEN;
             if (random.nextBoolean()) {
                 builder.addBreaker("Q" + index, String.valueOf(first), second, position);
@@ -84,8 +84,8 @@ class BarrierTest {
         if (random.nextInt(4) == 0) {
             frame = frame.withPosition(random.nextInt(SWITCH_COUNT), random.nextBoolean());
         }
-        int start = random.nextInt(NODE_COUNT);
-        int other = random.nextInt(NODE_COUNT);
+        int start = random.nextInt(GRAPH_SIZE);
+        int other = random.nextInt(GRAPH_SIZE);
         int features = FEATURES[random.nextInt(FEATURES.length)];
         return ((Literal)
                         switch (random.nextInt(3)) {
