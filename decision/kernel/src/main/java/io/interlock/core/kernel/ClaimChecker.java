@@ -1,5 +1,7 @@
 package io.interlock.core.kernel;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.ProofChecker;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks {@code prover} for the proof of a claim, and checks it. */
 record ClaimChecker(Prover prover, Traversal traversal) {
     boolean isProven(Claim claim) {
-        return claim.formula().isConstant(false) || isProven(claim, claim.facts());
+        return claim.formula().isConstant(false) || findProvenFacts(claim, false) != null;
     }
 
     /** Returns whether no world of {@code facts} satisfies {@code formula}, which only serves to save work. */
@@ -28,13 +30,20 @@ record ClaimChecker(Prover prover, Traversal traversal) {
         if (claim.formula().isConstant(false)) {
             return Support.EMPTY;
         }
-        Support.Recorder recorder = new Support.Recorder();
-        return isProven(claim, claim.facts().withRecorder(recorder)) ? new Support(recorder) : null;
+        Facts facts = findProvenFacts(claim, true);
+        return facts == null ? null : new Support(requireNonNull(facts.recorder()));
     }
 
-    private boolean isProven(Claim claim, Facts facts) {
-        return checkProof(claim, facts, prover.findProof(claim))
-                || (prover.offersRetry() && checkProof(claim, facts, prover.findProof(claim)));
+    /** Returns the view on which a proof of {@code claim} was valid, or null. It records the reads of no other proof. */
+    private @Nullable Facts findProvenFacts(Claim claim, boolean recordsReads) {
+        for (int attempt = 0; attempt == 0 || (attempt == 1 && prover.offersRetry()); attempt++) {
+            List<Step> proof = prover.findProof(claim);
+            Facts facts = recordsReads ? claim.facts().withRecorder(traversal.resetRecorder()) : claim.facts();
+            if (checkProof(claim, facts, proof)) {
+                return facts;
+            }
+        }
+        return null;
     }
 
     private boolean checkProof(Claim claim, Facts facts, List<Step> proof) {

@@ -14,13 +14,12 @@ import java.util.Map;
 public final class Adjacency {
     private static final EdgeKind[] KINDS = EdgeKind.values();
     private static final int KIND_BITS = 3;
+    private static final int SOURCEWARD_FLAG = 1 << KIND_BITS;
+    private static final int ELEMENT_SHIFT = KIND_BITS + 1;
 
     private final int[] offsets;
-    /** Two words for each directed edge, on one cache line: the target node, then the element index and kind. */
+    /** Two words for each directed edge, on one cache line: the target node, then the element index, a flag and the kind. */
     private final int[] edgeWords;
-
-    /** The number of edges from each node to a source, with all switches in their normal positions. It only orders searches. */
-    private final int[] sourceDistances;
 
     private record Edge(int from, int to, EdgeKind kind, int element) {}
 
@@ -39,13 +38,20 @@ public final class Adjacency {
             int slot = nextSlots[edge.from()]++;
             edgeWords[2 * slot] = edge.to();
             edgeWords[2 * slot + 1] =
-                    (edge.element() << KIND_BITS) | edge.kind().ordinal();
+                    (edge.element() << ELEMENT_SHIFT) | edge.kind().ordinal();
         }
-        sourceDistances = new int[nodes.size()];
-        computeSourceDistances(definition, nodes);
+        int[] sourceDistances = computeSourceDistances(definition, nodes);
+        for (int node = 0; node < nodes.size(); node++) {
+            for (int edge = getFirstEdge(node); edge < getFirstEdge(node + 1); edge++) {
+                edgeWords[2 * edge + 1] |=
+                        sourceDistances[getTarget(edge)] < sourceDistances[node] ? SOURCEWARD_FLAG : 0;
+            }
+        }
     }
 
-    private void computeSourceDistances(ModelDefinition definition, IdIndex nodes) {
+    /** Returns the number of edges from each node to a source, with all switches in their normal positions. */
+    private int[] computeSourceDistances(ModelDefinition definition, IdIndex nodes) {
+        int[] sourceDistances = new int[nodes.size()];
         Arrays.fill(sourceDistances, Integer.MAX_VALUE);
         IntArrayList queue =
                 IntArrayList.toList(definition.sources().stream().mapToInt(source -> nodes.findIndex(source.node())));
@@ -62,6 +68,7 @@ public final class Adjacency {
                 }
             }
         }
+        return sourceDistances;
     }
 
     private static List<Edge> listEdges(ModelDefinition definition, IdIndex nodes) {
@@ -107,8 +114,9 @@ public final class Adjacency {
         return offsets[node];
     }
 
-    public boolean isCloserToSource(int node, int otherNode) {
-        return sourceDistances[node] < sourceDistances[otherNode];
+    /** Returns whether {@code edge} leads closer to a source in the normal positions. It only orders searches. */
+    public boolean isSourceward(int edge) {
+        return (edgeWords[2 * edge + 1] & SOURCEWARD_FLAG) != 0;
     }
 
     public int getTarget(int edge) {
@@ -136,6 +144,6 @@ public final class Adjacency {
 
     /** Returns the index of the edge's switch, line or transformer in its list of the model definition. */
     public int getElement(int edge) {
-        return edgeWords[2 * edge + 1] >>> KIND_BITS;
+        return edgeWords[2 * edge + 1] >>> ELEMENT_SHIFT;
     }
 }

@@ -2,6 +2,7 @@ package io.interlock.core.kernel.logic;
 
 import io.interlock.core.kernel.network.Feature;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,9 @@ public record Atom(
 
     /** Returns true only if {@code other} is this atom in the same or a larger frame. */
     public boolean impliesAtom(Atom other, WorldSet worlds) {
-        return withStart(other.frame, start).equals(other) && other.frame.includesFrame(frame, worlds);
+        return features == other.features
+                && withStart(other.frame, start).equals(other)
+                && other.frame.includesFrame(frame, worlds);
     }
 
     public Atom withStart(Frame newFrame, int newStart) {
@@ -35,10 +38,19 @@ public record Atom(
                 : new Atom(newFrame, newStart, features, target, ignoredNodes);
     }
 
-    /** Spares the generated method its walk through the frame. */
+    /** The generated methods of this record, its frame and its literal took a tenth of a check. */
+    @Override
+    public boolean equals(Object object) {
+        return object instanceof Atom other
+                && start == other.start
+                && features == other.features
+                && target == other.target
+                && frame.equals(other.frame)
+                && Objects.equals(ignoredNodes, other.ignoredNodes);
+    }
+
     @Override
     public int hashCode() {
-        return (((start * 31 + target) * 31 + features) * 31 + frame.view().ordinal()) * 31
-                + (frame.positions() == null ? 0 : frame.positions().hashCode());
+        return ((start * 31 + target) * 31 + features) * 31 + frame.hashCode();
     }
 }

@@ -26,6 +26,10 @@ public record Barrier(int features, IntSet nodes, List<Atom> partialAtoms) {
         this(features, IntSet.of());
     }
 
+    public boolean isEmpty() {
+        return features == Feature.NONE && nodes.isEmpty() && partialAtoms.isEmpty();
+    }
+
     /** Returns what the path of {@code atom} cannot reach in those {@code worlds} that satisfy it and {@code assumptions}. */
     public static Barrier deriveFrom(Collection<Literal> assumptions, Atom atom, WorldSet worlds) {
         if (assumptions.isEmpty()) {

@@ -1,7 +1,6 @@
 package io.interlock.core.kernel.logic;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.objects.ObjectImmutableList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -15,12 +14,27 @@ public sealed interface Formula {
         public Literal negate() {
             return new Literal(atom, !isPositive);
         }
+
+        @Override
+        public boolean equals(Object object) {
+            return object instanceof Literal other && isPositive == other.isPositive && atom.equals(other.atom);
+        }
+
+        @Override
+        public int hashCode() {
+            return atom.hashCode() * 2 + (isPositive ? 1 : 0);
+        }
     }
 
     /** A conjunction or disjunction. Without operands, it is the constant {@code isAll}. */
     record Junction(boolean isAll, List<Formula> operands) implements Formula {
-        private static final Junction TRUE = new Junction(true, List.of());
-        private static final Junction FALSE = new Junction(false, List.of());
+        private static final Junction TRUE = new Junction(true);
+        private static final Junction FALSE = new Junction(false);
+
+        /** Takes over {@code operands} without a copy. */
+        Junction(boolean isAll, Formula... operands) {
+            this(isAll, new ObjectImmutableList<>(operands));
+        }
     }
 
     /**
@@ -70,11 +84,11 @@ public sealed interface Formula {
     }
 
     static Formula allOf(Formula... operands) {
-        return mapOperands(true, Arrays.asList(operands), UnaryOperator.identity());
+        return joinOperands(true, operands);
     }
 
     static Formula anyOf(Formula... operands) {
-        return mapOperands(false, Arrays.asList(operands), UnaryOperator.identity());
+        return joinOperands(false, operands);
     }
 
     static Formula not(Formula formula) {
@@ -93,24 +107,35 @@ public sealed interface Formula {
                 && junction.operands().isEmpty();
     }
 
-    /** Returns the junction of the results of {@code function}, with constants folded and nested junctions flattened. */
+    /** Returns the junction of the results of {@code function}. */
     static Formula mapOperands(boolean isAll, List<Formula> operands, UnaryOperator<Formula> function) {
-        List<Formula> results = new ArrayList<>();
-        for (int index = 0; index < operands.size(); index++) {
-            Formula result = function.apply(operands.get(index));
-            if (result instanceof Junction junction && junction.isAll() == isAll) {
-                junction.operands().forEach(results::add);
-            } else if (result instanceof Junction junction
-                    && junction.operands().isEmpty()) {
-                return result;
+        Formula[] results = new Formula[operands.size()];
+        for (int index = 0; index < results.length; index++) {
+            results[index] = function.apply(operands.get(index));
+        }
+        return joinOperands(isAll, results);
+    }
+
+    /** Folds constants and flattens nested junctions. */
+    private static Formula joinOperands(boolean isAll, Formula[] operands) {
+        int count = 0;
+        for (Formula operand : operands) {
+            if (operand instanceof Junction junction && junction.isAll != isAll && junction.operands.isEmpty()) {
+                return operand;
+            }
+            count += operand instanceof Junction junction && junction.isAll == isAll ? junction.operands.size() : 1;
+        }
+        Formula[] results = new Formula[count];
+        count = 0;
+        for (Formula operand : operands) {
+            if (operand instanceof Junction junction && junction.isAll == isAll) {
+                for (int index = 0; index < junction.operands.size(); index++) {
+                    results[count++] = junction.operands.get(index);
+                }
             } else {
-                results.add(result);
+                results[count++] = operand;
             }
         }
-        return switch (results.size()) {
-            case 0 -> of(isAll);
-            case 1 -> results.getFirst();
-            default -> new Junction(isAll, List.copyOf(results));
-        };
+        return count == 0 ? of(isAll) : count == 1 ? results[0] : new Junction(isAll, results);
     }
 }

@@ -13,10 +13,28 @@ public record Frame(View view, Mode mode, @Nullable FixedPosition positions) {
     /** A linked list. The first entry of a device counts. */
     public record FixedPosition(
             int device, boolean isClosed, @Nullable FixedPosition next) {
-        @Override
-        public int hashCode() {
-            return next == null ? device : device + 31 * next.device;
+        static boolean areEqual(@Nullable FixedPosition one, @Nullable FixedPosition other) {
+            return (one == null || other == null)
+                    ? (one == null && other == null)
+                    : (one.device == other.device && one.isClosed == other.isClosed && areEqual(one.next, other.next));
         }
+    }
+
+    @Override
+    public boolean equals(Object object) {
+        return object instanceof Frame other
+                && view == other.view
+                && mode == other.mode
+                && FixedPosition.areEqual(positions, other.positions);
+    }
+
+    @Override
+    public int hashCode() {
+        int hash = view.ordinal() * 8 + mode.ordinal();
+        for (FixedPosition position = positions; position != null; position = position.next) {
+            hash = hash * 31 + position.device;
+        }
+        return hash;
     }
 
     public Frame withView(View newView) {

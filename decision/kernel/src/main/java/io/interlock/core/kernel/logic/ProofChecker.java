@@ -8,7 +8,8 @@ import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Formula.Quantifier;
 import io.interlock.core.model.Adjacency;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,8 +18,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a proof that no world satisfies a formula. It trusts nothing in the proof. */
@@ -26,14 +25,14 @@ public final class ProofChecker {
     /** Bounds the recursion. A deeper proof is rejected. */
     public static final int MAX_DEPTH = 200;
 
-    private static final Junction UNKNOWN_JUNCTION = new Junction(true, List.of());
+    private static final Junction UNKNOWN_JUNCTION = new Junction(true);
 
     private final Traversal traversal;
     private final Iterator<Step> steps;
     private final long endStep;
     private final Map<Domain, IntList> domains = new HashMap<>();
     private final Map<Domain, IntList> instances = new HashMap<>();
-    private final Map<Quantifier, Junction> expansions = new HashMap<>();
+    private final Map<Quantifier, Junction> expansions = new Object2ObjectArrayMap<>();
 
     private ProofChecker(Traversal traversal, List<Step> proof, long stepLimit) {
         this.traversal = traversal;
@@ -70,21 +69,18 @@ public final class ProofChecker {
                 case Step.Instances(Domain domain, IntList nodes) ->
                     instances.putIfAbsent(domain, domain.listElementsAt(nodes, worlds.getFacts()));
                 case Step.DisjunctionSplit(IntList operandIndices) -> {
-                    return splitFormula(formula, operandIndices).stream()
-                            .allMatch(part -> checkCase(part, worlds, falseLiterals, depth + 1));
+                    return checkCases(splitFormula(formula, operandIndices, 0), worlds, falseLiterals, depth);
                 }
                 case Step.PointSplit(int point) -> {
-                    return Stream.of(true, false)
-                            .allMatch(value -> checkCase(
-                                    formula,
-                                    worlds.withValues(IntList.of(point), value),
-                                    new HashSet<>(falseLiterals),
-                                    depth + 1));
+                    IntList points = IntList.of(point);
+                    return checkCase(formula, worlds.withValues(points, true), new HashSet<>(falseLiterals), depth + 1)
+                            && checkCase(
+                                    formula, worlds.withValues(points, false), new HashSet<>(falseLiterals), depth + 1);
                 }
                 case Step.AtomSplit(Atom atom) -> {
-                    return Stream.of(false, true)
-                            .map(value -> new Junction(true, List.of(formula, new Literal(atom, value))))
-                            .allMatch(part -> checkCase(part, worlds, falseLiterals, depth + 1));
+                    Formula absent = new Junction(true, formula, new Literal(atom, false));
+                    Formula present = new Junction(true, formula, new Literal(atom, true));
+                    return checkCases(new Formula[] {absent, present}, worlds, falseLiterals, depth);
                 }
                 case Step.Contradiction() -> {
                     return isFalse(formula, falseLiterals, Set.of())
@@ -103,6 +99,15 @@ public final class ProofChecker {
             }
         }
         return false;
+    }
+
+    private boolean checkCases(Formula[] cases, WorldSet worlds, Set<Literal> falseLiterals, int depth) {
+        for (Formula formula : cases) {
+            if (!checkCase(formula, worlds, falseLiterals, depth + 1)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private long getRemainingSteps() {
@@ -151,11 +156,12 @@ public final class ProofChecker {
     private boolean isFalse(Formula formula, Set<Literal> falseLiterals, Set<Literal> trueLiterals) {
         traversal.getMeter().addSteps(1);
         if (formula instanceof Literal literal) {
-            return falseLiterals.contains(literal) || trueLiterals.contains(literal.negate());
+            return falseLiterals.contains(literal)
+                    || (!trueLiterals.isEmpty() && trueLiterals.contains(literal.negate()));
         }
         Junction junction = expandFormula(formula);
-        for (Formula operand : junction.operands()) {
-            if (isFalse(operand, falseLiterals, trueLiterals) == junction.isAll()) {
+        for (int index = 0; index < junction.operands().size(); index++) {
+            if (isFalse(junction.operands().get(index), falseLiterals, trueLiterals) == junction.isAll()) {
                 return junction.isAll();
             }
         }
@@ -169,38 +175,41 @@ public final class ProofChecker {
             return literals;
         }
         Junction junction = expandFormula(formula);
-        if (junction.isAll()
-                || junction.operands().stream()
-                                .filter(operand -> !operand.isConstant(false))
-                                .count()
-                        == 1) {
-            junction.operands().forEach(operand -> collectRequired(operand, literals));
+        int possibleCount = 0;
+        for (int index = 0; !junction.isAll() && index < junction.operands().size(); index++) {
+            possibleCount += junction.operands().get(index).isConstant(false) ? 0 : 1;
+        }
+        for (int index = 0; possibleCount <= 1 && index < junction.operands().size(); index++) {
+            collectRequired(junction.operands().get(index), literals);
         }
         return literals;
     }
 
     /** Returns formulas whose disjunction follows from {@code formula}. Their operands keep their indices. */
-    private List<Formula> splitFormula(Formula formula, IntList operandIndices) {
+    private Formula[] splitFormula(Formula formula, IntList operandIndices, int level) {
         Junction junction = expandFormula(formula);
         List<Formula> operands = junction.operands();
-        if (!operandIndices.isEmpty()) {
-            int index = operandIndices.getInt(0);
-            return splitFormula(operands.get(index), operandIndices.subList(1, operandIndices.size())).stream()
-                    .map(part -> replaceOperand(junction.isAll(), operands, index, part))
-                    .toList();
+        if (level < operandIndices.size()) {
+            int index = operandIndices.getInt(level);
+            Formula[] parts = splitFormula(operands.get(index), operandIndices, level + 1);
+            Arrays.setAll(parts, number -> replaceOperand(junction.isAll(), operands, index, parts[number]));
+            return parts;
         }
         // An empty disjunction is false, but the formula around it need not be.
-        return junction.isAll() || operands.isEmpty()
-                ? List.of(formula)
-                : IntStream.range(0, operands.size())
-                        .mapToObj(index -> replaceOperand(
-                                false, Collections.nCopies(index + 1, Formula.of(false)), index, operands.get(index)))
-                        .toList();
+        if (junction.isAll() || operands.isEmpty()) {
+            return new Formula[] {formula};
+        }
+        Formula[] parts = new Formula[operands.size()];
+        for (int index = 0; index < parts.length; index++) {
+            List<Formula> padding = Collections.nCopies(index + 1, Formula.of(false));
+            parts[index] = replaceOperand(false, padding, index, operands.get(index));
+        }
+        return parts;
     }
 
     private static Formula replaceOperand(boolean isAll, List<Formula> operands, int index, Formula operand) {
-        List<Formula> replaced = new ArrayList<>(operands);
-        replaced.set(index, operand);
+        Formula[] replaced = operands.toArray(new Formula[operands.size()]);
+        replaced[index] = operand;
         return new Junction(isAll, replaced);
     }
 
@@ -208,7 +217,7 @@ public final class ProofChecker {
     private Junction expandFormula(Formula formula) {
         return switch (formula) {
             case Junction junction -> junction;
-            case Formula.Deferred deferred -> new Junction(true, List.of(deferred.getFormula()));
+            case Formula.Deferred deferred -> new Junction(true, deferred.getFormula());
             case Quantifier quantifier ->
                 requireNonNullElse(expansions.computeIfAbsent(quantifier, this::expandQuantifier), UNKNOWN_JUNCTION);
             case Literal unused -> UNKNOWN_JUNCTION;

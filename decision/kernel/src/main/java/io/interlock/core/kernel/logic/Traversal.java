@@ -1,48 +1,61 @@
 package io.interlock.core.kernel.logic;
 
+import static io.interlock.core.kernel.network.Feature.SOURCE;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.kernel.network.Facts;
-import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The one graph search of the kernel. It reuses its arrays, so it is neither thread-safe nor reentrant. */
 public final class Traversal {
-    /** Stands in for facts that record nothing, so it stays empty. */
-    private static final Support.Recorder EMPTY_RECORDER = new Support.Recorder();
+    /** Bounds the numbers, and makes clearing them negligible. */
+    private static final int NUMBERS_PER_NODE = 16;
 
     private final Adjacency adjacency;
     private final WorkMeter meter;
+    private final Support.Recorder sharedRecorder = new Support.Recorder();
 
-    /** The number of the certain component in which each node was last visited. Numbers are never reused. */
-    private final long[] componentNumbers;
+    /** For each node, {@link #firstNumber} plus its index in {@link #queue} when it was added, or less if it is not there. */
+    private final int[] numbers;
 
-    /** For each node of a blocked component: the node and edge that led to it, until a support has that edge. */
-    private final int[] parentNodes;
+    /** The reached nodes. Those of one certain component are adjacent. */
+    private final int[] queue;
+
+    /** By the index at which it was added, for a node of a blocked component: the index and edge that led to it, until a support has that edge. */
+    private final int[] parentIndices;
 
     private final int[] parentEdges;
     private final IntArrayList seeds = new IntArrayList();
-    private final IntArrayList component = new IntArrayList();
-    private long componentNumber;
+    private int firstNumber = 1;
+    private int size;
 
     public Traversal(GridModel model, WorkMeter meter) {
         this.meter = meter;
         adjacency = model.getAdjacency();
-        componentNumbers = new long[model.getNodes().size()];
-        parentNodes = new int[componentNumbers.length];
-        parentEdges = new int[componentNumbers.length];
+        numbers = new int[model.getNodes().size()];
+        queue = new int[numbers.length];
+        parentIndices = new int[numbers.length];
+        parentEdges = new int[numbers.length];
     }
 
     public WorkMeter getMeter() {
         return meter;
+    }
+
+    /** Returns an empty recorder, which the next call empties again. */
+    public Support.Recorder resetRecorder() {
+        sharedRecorder.clear();
+        return sharedRecorder;
     }
 
     /**
@@ -52,50 +65,56 @@ public final class Traversal {
      */
     public boolean visitRegion(
             WorldSet worlds, Frame frame, IntList starts, Barrier barrier, long stepLimit, IntPredicate visitor) {
-        long firstStep = meter.getStepCount();
-        long previousNumber = componentNumber;
+        long endStep = meter.getStepCount() + Math.min(stepLimit, Integer.MAX_VALUE);
+        firstNumber += size;
+        size = 0;
+        if (firstNumber / NUMBERS_PER_NODE > numbers.length) {
+            Arrays.fill(numbers, 0);
+            firstNumber = 1;
+        }
         seeds.clear();
         seeds.addAll(starts);
-        Support.Recorder recorder = requireNonNullElse(worlds.getFacts().recorder(), EMPTY_RECORDER);
+        IntArrayList barrierNodes = new IntArrayList(barrier.nodes());
+        // Facts that record nothing add no read that could be discarded.
+        Support.Recorder recorder = requireNonNullElse(worlds.getFacts().recorder(), sharedRecorder);
         for (int seedIndex = 0; seedIndex < seeds.size(); seedIndex++) {
-            if (componentNumbers[seeds.getInt(seedIndex)] > previousNumber) {
+            if (numbers[seeds.getInt(seedIndex)] >= firstNumber) {
                 readPathTo(worlds, frame, seeds.getInt(seedIndex));
                 continue;
             }
             int seedCount = seeds.size();
-            int readCount = recorder.getKeys().size();
+            int readCount = recorder.getReadCount();
+            int componentIndex = size;
             boolean isBlocked = false;
-            componentNumber++;
-            component.clear();
             addNode(seeds.getInt(seedIndex), IdIndex.ABSENT, IdIndex.ABSENT);
-            for (int index = 0; index < component.size() && !isBlocked; index++) {
+            for (int index = componentIndex; index < size && !isBlocked; index++) {
                 meter.addSteps(1);
-                if (meter.getStepCount() - firstStep > stepLimit) {
+                if (meter.getStepCount() > endStep) {
                     return false;
                 }
-                int node = component.getInt(index);
-                int size = component.size();
-                int nodeReadCount = recorder.getKeys().size();
-                isBlocked = barrier.nodes().contains(node)
-                        || worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE)
+                int node = queue[index];
+                int nodeReadCount = recorder.getReadCount();
+                isBlocked = barrierNodes.indexOf(node) >= 0
+                        || (barrier.features() != 0 && worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE))
                         || worlds.isAnyTarget(frame, node, barrier.partialAtoms())
-                        || !expandNode(worlds, frame, node, previousNumber);
+                        || !expandNode(worlds, frame, index, componentIndex, (barrier.features() & SOURCE) != 0);
                 if (isBlocked) {
                     // One path to the barrier blocks a component, whatever its other switches do.
                     recorder.discardReads(readCount, nodeReadCount, requirement -> true);
                     readPathTo(worlds, frame, node);
                     seeds.size(seedCount);
-                } else if ((barrier.features() & Feature.SOURCE) != 0) {
-                    preferSourceward(adjacency, component, index, size);
                 }
             }
-            if (!isBlocked && !visitComponent(visitor)) {
-                return false;
+            for (int index = componentIndex; index < size && !isBlocked; index++) {
+                parentIndices[index] = IdIndex.ABSENT;
+                if (!visitor.test(queue[index])) {
+                    return false;
+                }
             }
             if (frame.mode() == Mode.WORLD) {
                 // A component is blocked by its closed switches alone, and any other is bounded by its open ones.
                 int needless = Mode.REQUIREMENTS[Mode.WORLD.ordinal()][isBlocked ? 0 : Status.ACTIVE];
-                recorder.discardReads(readCount, recorder.getKeys().size(), requirement -> requirement == needless);
+                recorder.discardReads(readCount, recorder.getReadCount(), requirement -> requirement == needless);
             }
         }
         return true;
@@ -109,59 +128,46 @@ public final class Traversal {
                 : null;
     }
 
-    /** Swaps a node of {@code queue}, from {@code firstCandidateIndex} on, that is closer to a source than that at {@code index} to {@code index + 1}. */
-    public static void preferSourceward(Adjacency adjacency, IntArrayList queue, int index, int firstCandidateIndex) {
-        for (int candidate = firstCandidateIndex; candidate < queue.size(); candidate++) {
-            if (adjacency.isCloserToSource(queue.getInt(candidate), queue.getInt(index))) {
-                queue.set(index + 1, queue.set(candidate, queue.getInt(index + 1)));
-                return;
-            }
-        }
-    }
-
-    private boolean visitComponent(IntPredicate visitor) {
-        for (int index = 0; index < component.size(); index++) {
-            parentNodes[component.getInt(index)] = IdIndex.ABSENT;
-            if (!visitor.test(component.getInt(index))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     /** Adds to the support the edges from the first node of a blocked component to {@code end}. */
     private void readPathTo(WorldSet worlds, Frame frame, int end) {
-        for (int node = end; parentNodes[node] != IdIndex.ABSENT; ) {
-            worlds.getEdgeValue(frame, parentEdges[node]);
-            int parent = parentNodes[node];
-            parentNodes[node] = IdIndex.ABSENT;
-            node = parent;
+        for (int index = numbers[end] - firstNumber; parentIndices[index] != IdIndex.ABSENT; ) {
+            worlds.getEdgeValue(frame, parentEdges[index]);
+            int parentIndex = parentIndices[index];
+            parentIndices[index] = IdIndex.ABSENT;
+            index = parentIndex;
         }
     }
 
-    /** Returns false if a certain edge leads to an earlier component. Only a blocked one can have been left incomplete. */
-    private boolean expandNode(WorldSet worlds, Frame frame, int node, long previousNumber) {
-        for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+    /**
+     * Returns false if a certain edge leads to a component before {@code componentIndex}. Only a blocked one can have been
+     * left incomplete. If {@code isGuided}, a neighbor that is closer to a source comes next.
+     */
+    private boolean expandNode(WorldSet worlds, Frame frame, int index, int componentIndex, boolean isGuided) {
+        int node = queue[index];
+        for (int edge = adjacency.getFirstEdge(node), end = adjacency.getFirstEdge(node + 1); edge < end; edge++) {
             int neighbor = adjacency.getTarget(edge);
-            Truth value =
-                    componentNumbers[neighbor] == componentNumber ? Truth.FALSE : worlds.getEdgeValue(frame, edge);
+            int neighborIndex = numbers[neighbor] - firstNumber;
+            Truth value = neighborIndex >= componentIndex ? Truth.FALSE : worlds.getEdgeValue(frame, edge);
             if (value == Truth.UNCERTAIN) {
                 seeds.add(neighbor);
+            } else if (value == Truth.TRUE && neighborIndex >= 0) {
+                readPathTo(worlds, frame, neighbor);
+                return false;
             } else if (value == Truth.TRUE) {
-                if (componentNumbers[neighbor] > previousNumber) {
-                    readPathTo(worlds, frame, neighbor);
-                    return false;
+                addNode(neighbor, numbers[node] - firstNumber, edge);
+                if (isGuided && adjacency.isSourceward(edge)) {
+                    IntArrays.swap(queue, index + 1, size - 1);
+                    isGuided = false;
                 }
-                addNode(neighbor, node, edge);
             }
         }
         return true;
     }
 
-    private void addNode(int node, int parent, int edge) {
-        parentNodes[node] = parent;
-        parentEdges[node] = edge;
-        componentNumbers[node] = componentNumber;
-        component.add(node);
+    private void addNode(int node, int parentIndex, int edge) {
+        parentIndices[size] = parentIndex;
+        parentEdges[size] = edge;
+        numbers[node] = firstNumber + size;
+        queue[size++] = node;
     }
 }

@@ -5,8 +5,6 @@ import static io.interlock.core.kernel.logic.Truth.TRUE;
 import static io.interlock.core.kernel.logic.Truth.UNCERTAIN;
 
 import io.interlock.core.model.EdgeKind;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /** Selects the edges that a rule follows: each kind conducts always, never, or (UNCERTAIN) if its switch is closed. */
 public enum View {
@@ -24,28 +22,28 @@ public enum View {
     /** The paths that count as the bypass of a disconnector. */
     SWITCHES_ONLY(UNCERTAIN, UNCERTAIN, FALSE, FALSE, FALSE);
 
-    @SuppressWarnings("ImmutableEnumChecker") // It is never written or exposed.
-    private final Truth[] valuesByKind;
+    private static final Truth[] VALUES_BY_CODE = {FALSE, UNCERTAIN, FALSE, TRUE};
+
+    /** Two bits for each kind of edge. The bits of a greater value include those of a smaller one. */
+    private final int codes;
 
     View(Truth breakers, Truth isolators, Truth lines, Truth transformers, Truth externalNetworks) {
-        valuesByKind = Arrays.stream(EdgeKind.values())
-                .map(kind -> switch (kind) {
-                    case BREAKER -> breakers;
-                    case ISOLATOR -> isolators;
-                    case LINE -> lines;
-                    case TRANSFORMER -> transformers;
-                    case EXTERNAL -> externalNetworks;
-                })
-                .toArray(Truth[]::new);
+        codes = encodeValue(EdgeKind.BREAKER, breakers)
+                | encodeValue(EdgeKind.ISOLATOR, isolators)
+                | encodeValue(EdgeKind.LINE, lines)
+                | encodeValue(EdgeKind.TRANSFORMER, transformers)
+                | encodeValue(EdgeKind.EXTERNAL, externalNetworks);
+    }
+
+    private static int encodeValue(EdgeKind kind, Truth value) {
+        return (value == TRUE ? 3 : value == UNCERTAIN ? 1 : 0) << (2 * kind.ordinal());
     }
 
     public Truth getValue(int kindOrdinal) {
-        return valuesByKind[kindOrdinal];
+        return VALUES_BY_CODE[(codes >> (2 * kindOrdinal)) & 3];
     }
 
     boolean includesView(View other) {
-        return this == other
-                || IntStream.range(0, valuesByKind.length)
-                        .allMatch(kind -> getValue(kind).isAtLeast(other.getValue(kind)));
+        return (other.codes & ~codes) == 0;
     }
 }

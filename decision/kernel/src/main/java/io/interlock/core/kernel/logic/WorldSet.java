@@ -75,6 +75,12 @@ public final class WorldSet {
         int status = selection == null
                 ? facts.getStatus(point, Mode.REQUIREMENTS[frame.mode().ordinal()])
                 : facts.getStatus(point);
+        return (status & (Status.UNKNOWN | Status.PERMITS)) == 0
+                ? Truth.of(status == Status.ACTIVE)
+                : selectValue(frame, point, status);
+    }
+
+    private Truth selectValue(Frame frame, int point, int status) {
         Truth value = frame.mode().getValue(status);
         if (value != Truth.UNCERTAIN) {
             return value;

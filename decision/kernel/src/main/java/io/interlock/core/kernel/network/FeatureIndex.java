@@ -15,22 +15,20 @@ import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 
 /** The {@link Feature}s that the model allows at each node and point. Immutable. */
 public final class FeatureIndex {
-    private final int[] fixedFeatures;
-    private final int[] variableFeatures;
+    /** Two words for each node: its fixed features, with its variable ones in the high half; and its first index in {@link #points}. */
+    private final int[] nodeWords;
+
     private final int[] pointFeatures;
-    private final int[][] nodePoints;
+    private final IntArrayList points = new IntArrayList();
     private int modelFeatures;
 
     FeatureIndex(GridModel model) {
         int nodeCount = model.getNodes().size();
-        fixedFeatures = new int[nodeCount];
-        variableFeatures = new int[nodeCount];
-        nodePoints = new int[nodeCount][];
+        nodeWords = new int[2 * nodeCount + 2];
         pointFeatures = new int[model.getPoints().size()];
         Arrays.setAll(
                 pointFeatures,
@@ -47,31 +45,33 @@ public final class FeatureIndex {
     }
 
     private void indexNode(GridModel model, int node) {
-        fixedFeatures[node] = (model.getNodeSources(node).isEmpty() ? 0 : SOURCE)
+        nodeWords[2 * node] = (model.getNodeSources(node).isEmpty() ? 0 : SOURCE)
                 | (model.getNodeLoads(node).isEmpty() ? 0 : LOAD)
                 | (model.getNodeCustomers(node).isEmpty() ? 0 : CUSTOMER);
-        IntList points = new IntArrayList(model.getShuntPoints(node));
+        points.addAll(model.getShuntPoints(node));
         Adjacency adjacency = model.getAdjacency();
         for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
             if (adjacency.getKind(edge).isSwitch()) {
                 points.add(adjacency.getElement(edge));
             } else if (adjacency.getKind(edge) != EdgeKind.EXTERNAL) {
-                fixedFeatures[node] |= BRANCH;
+                nodeWords[2 * node] |= BRANCH;
             }
         }
-        nodePoints[node] = points.toIntArray();
-        points.forEach(point -> variableFeatures[node] |= pointFeatures[point]);
-        modelFeatures |= fixedFeatures[node] | variableFeatures[node];
+        nodeWords[2 * node + 3] = points.size();
+        for (int index = 0; index < getPointCount(node); index++) {
+            nodeWords[2 * node] |= pointFeatures[getPoint(node, index)] << Character.SIZE;
+        }
+        modelFeatures |= getFixedFeatures(node) | getVariableFeatures(node);
     }
 
     /** Returns the features that {@code node} has whatever the readings are. */
     public int getFixedFeatures(int node) {
-        return fixedFeatures[node];
+        return (char) nodeWords[2 * node];
     }
 
     /** Returns the features that the points at {@code node} can give it. */
     public int getVariableFeatures(int node) {
-        return variableFeatures[node];
+        return nodeWords[2 * node] >>> Character.SIZE;
     }
 
     /** Returns the features that {@code point} can give its nodes. */
@@ -81,11 +81,11 @@ public final class FeatureIndex {
 
     /** Returns the number of switches and sensors at {@code node}. */
     public int getPointCount(int node) {
-        return nodePoints[node].length;
+        return nodeWords[2 * node + 3] - nodeWords[2 * node + 1];
     }
 
     public int getPoint(int node, int index) {
-        return nodePoints[node][index];
+        return points.getInt(nodeWords[2 * node + 1] + index);
     }
 
     /** Returns the features that any node can have without a tag. */

@@ -31,6 +31,15 @@ public final class Support {
             return IntLists.unmodifiable(keys);
         }
 
+        public int getReadCount() {
+            return keys.size();
+        }
+
+        public void clear() {
+            keys.clear();
+            requirements.clear();
+        }
+
         /** Of the reads from {@code firstIndex} to before {@code endIndex}, those whose requirement {@code isNeedless} do not matter. */
         public void discardReads(int firstIndex, int endIndex, IntPredicate isNeedless) {
             for (int index = firstIndex; index < endIndex; index++) {

@@ -8,7 +8,6 @@ import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -22,22 +21,26 @@ final class BarrierFilter implements IntPredicate {
     private final Atom barrierAtom;
     private final List<Atom> partialAtoms;
     private final int maxComponentSize;
-    private final NodeSet examinedNodes = new NodeSet();
-    private final NodeSet blockedNodes = new NodeSet();
-    private final IntArrayList component = new IntArrayList();
+    private final NodeSet examinedNodes;
+    private final NodeSet blockedNodes;
+    private final PooledList component;
     /** The indices in {@link #component} of the nodes that lead toward a source. */
-    private final IntArrayList preferredIndices = new IntArrayList();
+    private final PooledList preferredIndices;
 
     BarrierFilter(Workspace workspace, WorldSet worlds, Frame frame, Barrier barrier, int maxComponentSize) {
         this.maxComponentSize = maxComponentSize;
         graph = new SearchGraph(workspace, worlds, frame, Truth.TRUE);
-        adjacency = worlds.getFacts().getModel().getAdjacency();
+        adjacency = graph.adjacency;
+        examinedNodes = new NodeSet(workspace.pool);
+        blockedNodes = new NodeSet(workspace.pool);
+        component = new PooledList(workspace.pool);
+        preferredIndices = new PooledList(workspace.pool);
         barrierAtom = new Atom(frame, IdIndex.ABSENT, barrier.features(), IdIndex.ABSENT, null);
         partialAtoms = barrier.partialAtoms();
         barrier.nodes().forEach(node -> {
             if (examinedNodes.addNode(node)) {
                 examineComponent(node);
-                component.forEach(blockedNodes::addNode);
+                blockComponent();
             }
             blockedNodes.addNode(node);
         });
@@ -50,20 +53,26 @@ final class BarrierFilter implements IntPredicate {
         }
         boolean isBlocked = examineComponent(node);
         if (isBlocked) {
-            component.forEach(blockedNodes::addNode);
+            blockComponent();
         }
         return !isBlocked;
+    }
+
+    private void blockComponent() {
+        for (int index = 0; index < component.getSize(); index++) {
+            blockedNodes.addNode(component.getInt(index));
+        }
     }
 
     /** Collects nodes that {@code start} certainly reaches, until one shows that all of them are blocked. */
     private boolean examineComponent(int start) {
         boolean isGuided = (barrierAtom.features() & Feature.SOURCE) != 0;
-        component.clear();
-        component.add(start);
-        preferredIndices.clear();
-        for (int head = 0; head < Math.min(component.size(), maxComponentSize); ) {
+        component.truncateTo(0);
+        component.addWord(start);
+        preferredIndices.truncateTo(0);
+        for (int head = 0; head < Math.min(component.getSize(), maxComponentSize); ) {
             graph.workspace.addVisits(1);
-            int node = component.getInt(preferredIndices.isEmpty() ? head++ : preferredIndices.popInt());
+            int node = component.getInt(preferredIndices.getSize() == 0 ? head++ : preferredIndices.popInt());
             if (graph.isTarget(barrierAtom, node) || graph.worlds.isAnyTarget(graph.frame, node, partialAtoms)) {
                 return true;
             }
@@ -73,10 +82,10 @@ final class BarrierFilter implements IntPredicate {
                     continue;
                 }
                 if (examinedNodes.addNode(neighbor)) {
-                    if (isGuided && adjacency.isCloserToSource(neighbor, node)) {
-                        preferredIndices.add(component.size());
+                    if (isGuided && adjacency.isSourceward(edge)) {
+                        preferredIndices.addWord(component.getSize());
                     }
-                    component.add(neighbor);
+                    component.addWord(neighbor);
                 } else if (blockedNodes.containsNode(neighbor)) {
                     return true;
                 }

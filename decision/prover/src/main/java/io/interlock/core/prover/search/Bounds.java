@@ -46,8 +46,15 @@ final class Bounds {
         @Nullable
         PathSearch search;
 
+        /** The literal, once {@link #search} has refuted it. */
         @Nullable
-        Step step;
+        Literal refutedLiteral;
+
+        private @Nullable Step step;
+
+        /** The last proof that has listed the step. */
+        @Nullable
+        Object listingProof;
 
         IntList elements = IntList.of();
 
@@ -59,6 +66,18 @@ final class Bounds {
 
         @Nullable
         Object requiringCase;
+
+        /** Returns the step of a listed domain or a refuted literal. Few of those end up in a proof. */
+        Step getStep() {
+            if (step == null) {
+                Atom atom = requireNonNull(refutedLiteral).atom();
+                PathFinder.Result result = requireNonNull(search).getResult();
+                step = result.isFound()
+                        ? new Step.Path(atom, result.edges())
+                        : new Step.Cut(atom, result.outcome() == Outcome.TARGET_EXHAUSTED);
+            }
+            return step;
+        }
     }
 
     Bounds(WorldSet worlds, Workspace workspace) {
@@ -115,9 +134,7 @@ final class Bounds {
             attempt.isComplete = true;
         } else if (isExact() || attempt.search.getProofSize() <= visitLimit) {
             attempt.isComplete = true;
-            attempt.step = literal.isPositive()
-                    ? new Step.Cut(atom, outcome == Outcome.TARGET_EXHAUSTED)
-                    : new Step.Path(atom, attempt.search.getResult().edges());
+            attempt.refutedLiteral = literal;
         }
     }
 

@@ -10,10 +10,9 @@ import io.interlock.core.prover.search.FormulaTree.Node;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,9 +40,9 @@ final class CaseSearch {
     private long localProofEndStep;
 
     /** {@code steps} end a case, provided that it has the current operands of {@code splits}. The {@code commonSteps} hold in all cases and come first, so the kernel checks each once. */
-    private record Refutation(List<Step> steps, Set<Step> commonSteps, Set<Node> splits) {
+    private record Refutation(List<Step> steps, List<Bounds.Attempt> commonSteps, Set<Node> splits) {
         Refutation(List<Step> steps) {
-            this(steps, new LinkedHashSet<>(), new HashSet<>());
+            this(steps, new ArrayList<>(), new ObjectArraySet<>());
         }
     }
 
@@ -60,7 +59,12 @@ final class CaseSearch {
             return requireNonNull(witness);
         }
         List<Step> steps = tree.listInstances();
-        steps.addAll(refutation.commonSteps());
+        for (Bounds.Attempt attempt : refutation.commonSteps()) {
+            if (!equals(attempt.listingProof)) {
+                attempt.listingProof = this;
+                steps.add(attempt.getStep());
+            }
+        }
         steps.addAll(refutation.steps());
         return new Solution.Proof(steps);
     }
@@ -98,7 +102,7 @@ final class CaseSearch {
                     return null;
                 }
                 // A violated literal is one that a newly expanded part requires.
-                return violated.getOperands().isEmpty()
+                return violated.getOperands().length == 0
                         ? refuteCase(depth)
                         : splitDisjunction(violated, depth, this::refuteCase);
             }

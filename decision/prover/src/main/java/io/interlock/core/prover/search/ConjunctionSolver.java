@@ -12,11 +12,11 @@ import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,7 +42,7 @@ final class ConjunctionSolver {
     private final List<Literal> literals;
     private final List<Literal> positives = new ArrayList<>();
     private final List<Literal> negatives = new ArrayList<>();
-    private final Set<Frame> negativeFrames = new LinkedHashSet<>();
+    private final Set<Frame> negativeFrames = new ObjectArraySet<>();
     private final Budget budget;
     private final PathRouter router;
 
@@ -269,7 +269,7 @@ final class ConjunctionSolver {
         budget.addSteps(literals.size());
         Barrier barrier = Barrier.deriveFrom(literals, atom, cache.worlds);
         // Without a barrier or an assumption, the bounds have tried these cuts.
-        if (isExhaustive || cache.worlds.hasAssumptions() || !barrier.equals(Barrier.NONE)) {
+        if (isExhaustive || cache.worlds.hasAssumptions() || !barrier.isEmpty()) {
             cuts.add(CutSearch.ofStart(cache, atom, barrier));
             CutSearch fromTargets =
                     atom.isConnection() || isExhaustive ? CutSearch.ofTargets(cache, atom, barrier) : null;

@@ -3,7 +3,6 @@ package io.interlock.core.prover.search;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -11,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A resumable search of a {@link SearchGraph}. It numbers the nodes in the order in which it reaches them. */
 final class Exploration {
-    private static final int FIRST_CAPACITY = 8;
-    private static final int WORDS_PER_NODE = 3;
+    private static final long EXPANDED_FLAG = Long.MIN_VALUE;
 
     /** The start, or the negated features of several starts. */
     final int key;
@@ -20,29 +18,35 @@ final class Exploration {
     private final SearchGraph graph;
     private final Adjacency adjacency;
     private final @Nullable IntPredicate region;
-    private final NodeSet reachedNodes = new NodeSet();
-    /** For each node: its index, complemented once it is expanded; the number of its predecessor; the edge from that. */
-    private int[] entries = new int[WORDS_PER_NODE * FIRST_CAPACITY];
+    private final NodeSet reachedNodes;
+    /** For each node, from the high bits: whether it is expanded, the number of its predecessor plus one, and its index. */
+    private final PooledList entries;
     /** The numbers of the nodes that lead toward a source. */
-    private final IntArrayList preferredNumbers = new IntArrayList();
+    private final PooledList preferredNumbers;
 
-    private int size;
     private int queueHead;
     private int expandedCount;
 
-    /** Unless {@code region} is null, the search stays within it. */
-    Exploration(SearchGraph graph, int key, IntList starts, @Nullable IntPredicate region) {
+    /** A {@code key} that is no node leaves it without a start. Unless {@code region} is null, it stays within that. */
+    Exploration(SearchGraph graph, int key, @Nullable IntPredicate region) {
         this.graph = graph;
         this.key = key;
         this.region = region;
-        adjacency = graph.worlds.getFacts().getModel().getAdjacency();
-        for (int index = 0; index < starts.size(); index++) {
-            addNode(starts.getInt(index), IdIndex.ABSENT, IdIndex.ABSENT);
+        adjacency = graph.adjacency;
+        reachedNodes = new NodeSet(graph.workspace.pool);
+        entries = new PooledList(graph.workspace.pool);
+        preferredNumbers = new PooledList(graph.workspace.pool);
+        if (key >= 0) {
+            addStart(key);
         }
     }
 
+    void addStart(int node) {
+        addNode(node, IdIndex.ABSENT);
+    }
+
     int getSize() {
-        return size;
+        return entries.getSize();
     }
 
     int getExpandedCount() {
@@ -50,12 +54,11 @@ final class Exploration {
     }
 
     boolean isExhausted() {
-        return expandedCount == size;
+        return expandedCount == entries.getSize();
     }
 
     int getNode(int number) {
-        int entry = entries[WORDS_PER_NODE * number];
-        return entry ^ (entry >> 31);
+        return entries.getInt(number);
     }
 
     boolean containsNode(int node) {
@@ -63,7 +66,7 @@ final class Exploration {
     }
 
     IntList listNodes() {
-        int[] nodes = new int[size];
+        int[] nodes = new int[getSize()];
         Arrays.setAll(nodes, this::getNode);
         return IntArrayList.wrap(nodes);
     }
@@ -71,21 +74,20 @@ final class Exploration {
     /** Adds the neighbors of the oldest unexpanded node or, if {@code isGuided}, of one that leads toward a source. */
     void expandNode(boolean isGuided) {
         graph.workspace.addVisits(1);
-        int number = isGuided && !preferredNumbers.isEmpty() ? preferredNumbers.popInt() : queueHead++;
-        while (entries[WORDS_PER_NODE * number] < 0) {
+        int number = isGuided && preferredNumbers.getSize() > 0 ? preferredNumbers.popInt() : queueHead++;
+        while ((entries.getWord(number) & EXPANDED_FLAG) != 0) {
             number = queueHead++;
         }
-        int node = entries[WORDS_PER_NODE * number];
-        entries[WORDS_PER_NODE * number] = ~node;
+        int node = getNode(number);
+        entries.setWord(number, entries.getWord(number) | EXPANDED_FLAG);
         expandedCount++;
         int endEdge = adjacency.getFirstEdge(node + 1);
         for (int edge = adjacency.getFirstEdge(node); edge < endEdge; edge++) {
-            int neighbor = adjacency.getTarget(edge);
             if (graph.isConducting(edge)
-                    && addNode(neighbor, number, edge)
+                    && addNode(adjacency.getTarget(edge), number)
                     && isGuided
-                    && adjacency.isCloserToSource(neighbor, node)) {
-                preferredNumbers.add(size - 1);
+                    && adjacency.isSourceward(edge)) {
+                preferredNumbers.addWord(getSize() - 1);
             }
         }
     }
@@ -98,27 +100,33 @@ final class Exploration {
         return isExhausted();
     }
 
-    /** Returns the edges from a start to the node with {@code endNumber}. */
-    IntArrayList tracePath(int endNumber) {
-        IntArrayList edges = new IntArrayList();
-        for (int number = endNumber; getPredecessor(number) != IdIndex.ABSENT; number = getPredecessor(number)) {
-            edges.add(entries[WORDS_PER_NODE * number + 2]);
+    /** Returns the number of edges from a start to the node with {@code endNumber}. */
+    int getDepth(int endNumber) {
+        int depth = 0;
+        for (int number = getPredecessor(endNumber); number != IdIndex.ABSENT; number = getPredecessor(number)) {
+            depth++;
         }
-        IntArrays.reverse(edges.elements(), 0, edges.size());
-        return edges;
+        return depth;
     }
 
-    /** Appends the edges from the node with {@code firstNumber} back to a start, and returns that start. */
-    int appendReturnPath(int firstNumber, IntList edges) {
+    /** Fills the front of {@code edges} with the path from a start to the node with {@code endNumber}. */
+    void tracePath(int endNumber, int[] edges) {
+        for (int number = endNumber, index = getDepth(number); index > 0; number = getPredecessor(number)) {
+            edges[--index] = findEdge(getNode(getPredecessor(number)), getNode(number));
+        }
+    }
+
+    /** Fills the end of {@code edges} with the path from the node with {@code firstNumber} to a start, which it returns. */
+    int traceReturnPath(int firstNumber, int[] edges) {
         int number = firstNumber;
-        for (; getPredecessor(number) != IdIndex.ABSENT; number = getPredecessor(number)) {
-            edges.add(reverseEdge(getNode(getPredecessor(number)), entries[WORDS_PER_NODE * number + 2]));
+        for (int index = edges.length - getDepth(number); index < edges.length; number = getPredecessor(number)) {
+            edges[index++] = findEdge(getNode(number), getNode(getPredecessor(number)));
         }
         return getNode(number);
     }
 
     int findNumber(int node) {
-        int number = size - 1;
+        int number = getSize() - 1;
         while (getNode(number) != node) {
             number--;
         }
@@ -126,30 +134,22 @@ final class Exploration {
     }
 
     private int getPredecessor(int number) {
-        return entries[WORDS_PER_NODE * number + 1];
+        return (int) ((entries.getWord(number) & ~EXPANDED_FLAG) >>> Integer.SIZE) - 1;
     }
 
-    private boolean addNode(int node, int predecessor, int edge) {
+    private boolean addNode(int node, int predecessor) {
         if ((region != null && !region.test(node)) || !reachedNodes.addNode(node)) {
             return false;
         }
-        int offset = WORDS_PER_NODE * size++;
-        if (offset == entries.length) {
-            entries = Arrays.copyOf(entries, 4 * offset);
-        }
-        entries[offset] = node;
-        entries[offset + 1] = predecessor;
-        entries[offset + 2] = edge;
+        entries.addWord(((predecessor + 1L) << Integer.SIZE) | node);
         return true;
     }
 
-    private int reverseEdge(int origin, int edge) {
-        int reversed = adjacency.getFirstEdge(adjacency.getTarget(edge));
-        while (adjacency.getTarget(reversed) != origin
-                || adjacency.getKindOrdinal(reversed) != adjacency.getKindOrdinal(edge)
-                || adjacency.getElement(reversed) != adjacency.getElement(edge)) {
-            reversed++;
+    private int findEdge(int origin, int target) {
+        int edge = adjacency.getFirstEdge(origin);
+        while (adjacency.getTarget(edge) != target || !graph.isConducting(edge)) {
+            edge++;
         }
-        return reversed;
+        return edge;
     }
 }

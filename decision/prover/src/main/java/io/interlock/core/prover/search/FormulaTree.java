@@ -12,9 +12,11 @@ import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.prover.search.Bounds.Attempt;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * each disjunction that the current case splits, and evaluated by the {@link Bounds}.
  */
 final class FormulaTree {
+    private static final Node[] NO_NODES = {};
+
     private final Bounds bounds;
     private final Budget budget;
     private final Node root;
@@ -96,7 +100,7 @@ final class FormulaTree {
     }
 
     /** Adds the enumerations and the splits that make the literals of {@code core} required. */
-    void collectPremises(Set<Literal> core, Set<Step> steps, Set<Node> splits) {
+    void collectPremises(Set<Literal> core, List<Attempt> steps, Set<Node> splits) {
         for (Node node : requiredNodes) {
             if (core.contains((Literal) node.formula)) {
                 node.collectPremises(steps, splits);
@@ -144,7 +148,7 @@ final class FormulaTree {
     }
 
     /** For a refuted case, adds the steps that refute it, and the splits that the refutation relies on. */
-    void collectRefutation(Set<Step> steps, Set<Node> splits) {
+    void collectRefutation(List<Attempt> steps, Set<Node> splits) {
         root.collectRefutation(steps, splits);
     }
 
@@ -153,9 +157,12 @@ final class FormulaTree {
         private final Formula formula;
         private final @Nullable Node parent;
         private final boolean isAll;
-        private @Nullable List<Node> operands;
+        private Node @Nullable [] operands;
+        /** The operands that the current case leaves. */
+        private Node[] caseOperands = NO_NODES;
+
         private @Nullable Node selectedOperand;
-        private Bounds.@Nullable Attempt attempt;
+        private @Nullable Attempt attempt;
 
         /** False for a universal quantifier, which is large and rarely needed, until a world has violated it. */
         private boolean isExpansionEnabled;
@@ -177,8 +184,8 @@ final class FormulaTree {
             isExpansionEnabled = !(formula instanceof Quantifier && isAll);
         }
 
-        List<Node> getOperands() {
-            return operands == null ? List.of() : operands;
+        Node[] getOperands() {
+            return operands == null ? NO_NODES : operands;
         }
 
         boolean isRefuted() {
@@ -188,13 +195,14 @@ final class FormulaTree {
         /** Restricts this disjunction to {@code operand}, or with null ends that restriction. */
         void selectOperand(@Nullable Node operand) {
             selectedOperand = operand;
+            caseOperands = operand == null ? getOperands() : new Node[] {operand};
         }
 
         /** Adds the enumerations and the splits that make this node required. */
-        void collectPremises(Set<Step> steps, Set<Node> splits) {
+        void collectPremises(List<Attempt> steps, Set<Node> splits) {
             for (Node node = parent; node != null; node = node.parent) {
                 if (node.attempt != null) {
-                    steps.add(requireNonNull(node.attempt.step));
+                    steps.add(node.attempt);
                 }
                 if (node.selectedOperand != null) {
                     splits.add(node);
@@ -205,13 +213,13 @@ final class FormulaTree {
         IntList listOperandIndices() {
             IntList indices = parent == null ? new IntArrayList() : parent.listOperandIndices();
             if (parent != null) {
-                indices.add(parent.getOperands().indexOf(this));
+                indices.add(getIndex());
             }
             return indices;
         }
 
-        private List<Node> getCaseOperands() {
-            return selectedOperand == null ? getOperands() : List.of(selectedOperand);
+        private int getIndex() {
+            return Arrays.asList(requireNonNull(parent).getOperands()).indexOf(this);
         }
 
         /** A shortcut only helps the bounds. A world needs no path for it. */
@@ -221,18 +229,20 @@ final class FormulaTree {
 
         private void collectRequired() {
             if (formula instanceof Literal literal) {
-                Bounds.Attempt required = getAttempt(literal);
+                Attempt required = getAttempt(literal);
                 if (!currentCase.equals(required.requiringCase)) {
                     required.requiringCase = currentCase;
                     required.requiringNode = this;
                     requiredNodes.add(this);
                 }
             } else if (isExpansionEnabled && !isRedundant() && (isAll || selectedOperand != null)) {
-                getCaseOperands().forEach(Node::collectRequired);
+                for (Node operand : caseOperands) {
+                    operand.collectRequired();
+                }
             }
         }
 
-        private Bounds.Attempt getAttempt(Literal literal) {
+        private Attempt getAttempt(Literal literal) {
             attempt = attempt == null ? bounds.getAttempt(literal) : attempt;
             return attempt;
         }
@@ -244,7 +254,7 @@ final class FormulaTree {
                 return this;
             }
             Node smallest = null;
-            for (Node operand : getCaseOperands()) {
+            for (Node operand : caseOperands) {
                 Node candidate = operand.findSmallestDisjunction();
                 if (candidate != null
                         && (smallest == null || candidate.countPossibleOperands() < smallest.countPossibleOperands())) {
@@ -260,7 +270,7 @@ final class FormulaTree {
             } else if (!isAll && selectedOperand == null) {
                 return countPossibleOperands() == 1 ? this : null;
             }
-            for (Node operand : getCaseOperands()) {
+            for (Node operand : caseOperands) {
                 Node unit = operand.findUnitDisjunction();
                 if (unit != null) {
                     return unit;
@@ -278,16 +288,16 @@ final class FormulaTree {
         }
 
         /** Adds the steps that make this node false, and the splits below it that they rely on. */
-        void collectRefutation(Set<Step> steps, Set<Node> splits) {
-            if (attempt != null && attempt.step != null) {
-                steps.add(attempt.step);
+        void collectRefutation(List<Attempt> steps, Set<Node> splits) {
+            if (attempt != null && (attempt.refutedLiteral != null || formula instanceof Quantifier)) {
+                steps.add(attempt);
             } else if (formula instanceof Literal literal) {
                 requireNonNull(getAttempt(literal).negation.requiringNode).collectPremises(steps, splits);
             }
             if (selectedOperand != null && !isRefuted) {
                 splits.add(this);
             }
-            for (Node operand : isRefuted ? getOperands() : getCaseOperands()) {
+            for (Node operand : isRefuted ? getOperands() : caseOperands) {
                 if (isRefuted ? operand.isRefuted : operand.value == Truth.FALSE) {
                     operand.collectRefutation(steps, splits);
                     if (isAll) {
@@ -298,23 +308,26 @@ final class FormulaTree {
         }
 
         private Node findOperand(Truth expected) {
-            return getCaseOperands().stream()
-                    .filter(operand -> operand.value == expected)
-                    .findFirst()
-                    .orElseThrow();
+            int index = 0;
+            while (caseOperands[index].value != expected) {
+                index++;
+            }
+            return caseOperands[index];
         }
 
         private void extendWitness(Solution.Witness witness) {
             if (formula instanceof Literal literal) {
                 witness.literals().add(literal);
             } else if (isAll) {
-                getOperands().stream()
-                        .filter(operand -> !operand.isRedundant())
-                        .forEach(operand -> operand.extendWitness(witness));
+                for (Node operand : getOperands()) {
+                    if (!operand.isRedundant()) {
+                        operand.extendWitness(witness);
+                    }
+                }
             } else {
                 Node operand = findOperand(Truth.TRUE);
                 if (attempt != null) {
-                    witness.elements().add(attempt.elements.getInt(getOperands().indexOf(operand)));
+                    witness.elements().add(attempt.elements.getInt(operand.getIndex()));
                 }
                 operand.extendWitness(witness);
             }
@@ -344,7 +357,7 @@ final class FormulaTree {
 
         private boolean isRefutedByBounds() {
             if (formula instanceof Literal literal) {
-                return getAttempt(literal).step != null;
+                return getAttempt(literal).refutedLiteral != null;
             }
             for (Node operand : getOperands()) {
                 if (operand.isRefuted == isAll) {
@@ -355,16 +368,16 @@ final class FormulaTree {
         }
 
         private Truth evaluateLiteral(Literal literal, Bounds scope, long visitLimit) {
-            Bounds.Attempt own = getAttempt(literal);
-            if (own.step != null || currentCase.equals(own.negation.requiringCase)) {
+            Attempt own = getAttempt(literal);
+            if (own.refutedLiteral != null || currentCase.equals(own.negation.requiringCase)) {
                 return Truth.FALSE;
             }
             if (scope.isExact() && currentCase.equals(own.requiringCase)) {
                 return Truth.TRUE;
             }
-            Bounds.Attempt current = scope.isExact() ? scope.getAttempt(literal) : own;
+            Attempt current = scope.isExact() ? scope.getAttempt(literal) : own;
             scope.searchLiteral(literal, current, visitLimit, budget);
-            return current.isComplete ? Truth.of(current.step == null) : Truth.UNCERTAIN;
+            return current.isComplete ? Truth.of(current.refutedLiteral == null) : Truth.UNCERTAIN;
         }
 
         private Truth evaluateOperands(Bounds scope, long visitLimit) {
@@ -378,7 +391,7 @@ final class FormulaTree {
                 return Truth.UNCERTAIN;
             }
             Truth result = Truth.of(isAll);
-            for (Node operand : getCaseOperands()) {
+            for (Node operand : caseOperands) {
                 // A deferred operand waits while short searches of those before it may still decide the junction.
                 if (result == Truth.UNCERTAIN
                         && visitLimit <= Bounds.FIRST_VISIT_LIMIT * Bounds.LIMIT_FACTOR
@@ -405,7 +418,7 @@ final class FormulaTree {
          * that operand, or returns false if the search for it needs more than {@code visitLimit} nodes.
          */
         private boolean addInstance(Quantifier quantifier, Bounds scope, long visitLimit) {
-            operands = operands == null ? new ArrayList<>() : operands;
+            operands = getOperands();
             if (!scope.isExact()) {
                 return true;
             }
@@ -428,29 +441,38 @@ final class FormulaTree {
                 if (!nodes.contains(element)) {
                     nodes.add(element);
                 }
-                while (operands.size() < nodes.size()) {
+                for (int index = operands.length; index < nodes.size(); index++) {
                     budget.addSteps(Budget.STEPS_PER_FORMULA);
-                    operands.add(new Node(quantifier.createBody(nodes.getInt(operands.size())), this));
+                    caseOperands = Arrays.copyOf(caseOperands, index + 1);
+                    caseOperands[index] = new Node(quantifier.createBody(nodes.getInt(index)), this);
+                    operands = caseOperands;
                 }
             }
             return true;
         }
 
         private boolean createOperands(long visitLimit) {
-            List<Node> nodes = new ArrayList<>();
-            if (formula instanceof Quantifier quantifier) {
+            Node[] nodes;
+            if (formula instanceof Junction junction) {
+                nodes = new Node[junction.operands().size()];
+                for (int index = 0; index < nodes.length; index++) {
+                    nodes[index] = new Node(junction.operands().get(index), this);
+                }
+            } else if (formula instanceof Quantifier quantifier) {
                 attempt = bounds.searchDomain(quantifier.domain(), visitLimit, budget);
                 if (!attempt.isComplete) {
                     return false;
                 }
-                attempt.elements.forEach(element -> nodes.add(new Node(quantifier.createBody(element), this)));
-            } else if (formula instanceof Formula.Deferred deferred) {
-                nodes.add(new Node(deferred.getFormula(), this));
+                nodes = new Node[attempt.elements.size()];
+                for (int index = 0; index < nodes.length; index++) {
+                    nodes[index] = new Node(quantifier.createBody(attempt.elements.getInt(index)), this);
+                }
             } else {
-                ((Junction) formula).operands().forEach(operand -> nodes.add(new Node(operand, this)));
+                nodes = new Node[] {new Node(((Formula.Deferred) formula).getFormula(), this)};
             }
-            budget.addSteps(Budget.STEPS_PER_FORMULA * nodes.size());
+            budget.addSteps(Budget.STEPS_PER_FORMULA * nodes.length);
             operands = nodes;
+            caseOperands = nodes;
             return true;
         }
     }

@@ -1,13 +1,20 @@
 package io.interlock.core.prover.search;
 
+import java.util.Arrays;
+
 /** A sparse bit set. Nodes are numbered by station, so a local search fills a few words, whatever the size of the grid. */
 final class NodeSet {
-    private static final int FIRST_SLOT_COUNT = 8;
+    private final ArrayPool pool;
 
     /** An open-addressing table with two entries in each slot: the index of a word plus one, and its bits. */
-    private long[] table = new long[2 * FIRST_SLOT_COUNT];
+    private long[] table;
 
     private int wordCount;
+
+    NodeSet(ArrayPool pool) {
+        this.pool = pool;
+        table = createTable(pool, ArrayPool.MIN_LENGTH);
+    }
 
     boolean containsNode(int node) {
         return (table[findSlot(table, (node >>> 6) + 1) + 1] & (1L << node)) != 0;
@@ -15,17 +22,19 @@ final class NodeSet {
 
     /** Returns false if the set already has {@code node}. */
     boolean addNode(int node) {
-        int key = (node >>> 6) + 1;
-        int slot = findSlot(table, key);
+        int slot = findSlot(table, (node >>> 6) + 1);
         long bits = table[slot + 1];
         table[slot + 1] = bits | (1L << node);
         if (bits == 0) {
-            table[slot] = key;
-            if (4 * ++wordCount > table.length) {
-                growTable();
-            }
+            occupySlot(slot, node);
         }
         return (bits & (1L << node)) == 0;
+    }
+
+    private static long[] createTable(ArrayPool pool, int length) {
+        long[] table = pool.acquireArray(length);
+        Arrays.fill(table, 0);
+        return table;
     }
 
     private static int findSlot(long[] table, int key) {
@@ -37,9 +46,13 @@ final class NodeSet {
         return slot;
     }
 
-    private void growTable() {
+    private void occupySlot(int slot, int node) {
+        table[slot] = (node >>> 6) + 1L;
+        if (4 * ++wordCount <= table.length) {
+            return;
+        }
         long[] previous = table;
-        table = new long[4 * previous.length];
+        table = createTable(pool, ArrayPool.GROWTH_FACTOR * previous.length);
         for (int index = 0; index < previous.length; index += 2) {
             if (previous[index] != 0) {
                 System.arraycopy(previous, index, table, findSlot(table, (int) previous[index]), 2);

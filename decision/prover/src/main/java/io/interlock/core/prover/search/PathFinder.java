@@ -39,7 +39,7 @@ public record PathFinder(Workspace workspace) {
     /** Searches the possible graph for a path that stays within {@code region}, except near listed targets. */
     Result findPathWithin(WorldSet worlds, Atom atom, long visitLimit, IntPredicate region) {
         SearchGraph graph = new SearchGraph(workspace, worlds, atom.frame(), Truth.UNCERTAIN);
-        IntFunction<Exploration> startAt = node -> new Exploration(graph, node, IntList.of(node), region);
+        IntFunction<Exploration> startAt = node -> new Exploration(graph, node, region);
         PathSearch search = new PathSearch(
                 graph, atom, startAt.apply(atom.start()), atom.isConnection() ? startAt.apply(atom.target()) : null);
         search.advanceTo(visitLimit);

@@ -77,7 +77,7 @@ record PathRouter(List<Literal> literals, Budget budget) {
 
     private PathFinder.Result findPathAvoiding(SearchCache cache, Atom atom, Barrier barrier) {
         WorldSet worlds = cache.worlds;
-        if (barrier.equals(Barrier.NONE)) {
+        if (barrier.isEmpty()) {
             return budget.findPath(cache, atom, Truth.UNCERTAIN, Long.MAX_VALUE);
         }
         if (barrier.nodes().contains(atom.start())) {

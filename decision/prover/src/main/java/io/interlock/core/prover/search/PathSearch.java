@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.prover.search.PathFinder.Outcome;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,12 @@ public final class PathSearch {
     private final Atom atom;
     private final Exploration forward;
     private @Nullable Exploration backward;
-    /** The numbers of the nodes of each side that are known not to end the search. */
+    /** The numbers of the nodes of each side that are known not to end the search; finally, that of the one that does. */
     private int forwardCount;
 
     private int backwardCount;
     private long nextListingCount;
     private Outcome outcome = Outcome.LIMIT_REACHED;
-    private PathFinder.@Nullable Result path;
 
     PathSearch(SearchGraph graph, Atom atom) {
         this(
@@ -45,6 +45,7 @@ public final class PathSearch {
 
     /** Continues until the search ends, or its sides have together visited {@code visitLimit} nodes. */
     public Outcome advanceTo(long visitLimit) {
+        graph.requireValid();
         boolean isGuided = (atom.features() & Feature.SOURCE) != 0;
         while (outcome == Outcome.LIMIT_REACHED && !findEnd()) {
             Exploration other = backward;
@@ -75,20 +76,28 @@ public final class PathSearch {
                 : 2L * Math.min(forward.getExpandedCount(), backward.getExpandedCount());
     }
 
-    /** Returns the result so far. */
+    /** Returns the result so far. Most paths are never needed, so only this method traces one. */
     public PathFinder.Result getResult() {
-        return path == null ? new PathFinder.Result(outcome) : path;
+        graph.requireValid();
+        if (outcome != Outcome.FOUND) {
+            return new PathFinder.Result(outcome);
+        }
+        int[] edges = new int[getProofSize()];
+        forward.tracePath(forwardCount, edges);
+        int endNode = backward == null ? forward.getNode(forwardCount) : backward.traceReturnPath(backwardCount, edges);
+        return new PathFinder.Result(outcome, IntArrayList.wrap(edges), endNode);
     }
 
     /** Returns the nodes that the start is known to reach. */
     public IntList listReachedNodes() {
+        graph.requireValid();
         return forward.listNodes();
     }
 
     /** For a search that has ended, returns the number of nodes that the kernel visits to check its result. */
     int getProofSize() {
-        return path != null
-                ? path.edges().size()
+        return outcome == Outcome.FOUND
+                ? forward.getDepth(forwardCount) + (backward == null ? 0 : backward.getDepth(backwardCount))
                 : (outcome == Outcome.START_EXHAUSTED ? forward : requireNonNull(backward)).getSize();
     }
 
@@ -101,9 +110,8 @@ public final class PathSearch {
         Exploration other = backward;
         if (other == null) {
             for (; forwardCount < forward.getSize(); forwardCount++) {
-                int node = forward.getNode(forwardCount);
-                if (graph.isTarget(atom, node)) {
-                    return endAt(forward.tracePath(forwardCount), node);
+                if (graph.isTarget(atom, forward.getNode(forwardCount))) {
+                    return endAt(forwardCount, 0);
                 }
             }
             return false;
@@ -111,26 +119,22 @@ public final class PathSearch {
         for (; forwardCount < forward.getSize(); forwardCount++) {
             int node = forward.getNode(forwardCount);
             if (other.containsNode(node)) {
-                return joinSides(forwardCount, other, other.findNumber(node));
+                return endAt(forwardCount, other.findNumber(node));
             }
         }
         for (; backwardCount < other.getSize(); backwardCount++) {
             int node = other.getNode(backwardCount);
             if (forward.containsNode(node)) {
-                return joinSides(forward.findNumber(node), other, backwardCount);
+                return endAt(forward.findNumber(node), backwardCount);
             }
         }
         return false;
     }
 
-    private boolean joinSides(int forwardNumber, Exploration other, int backwardNumber) {
-        IntList edges = forward.tracePath(forwardNumber);
-        return endAt(edges, other.appendReturnPath(backwardNumber, edges));
-    }
-
-    private boolean endAt(IntList edges, int endNode) {
+    private boolean endAt(int forwardNumber, int backwardNumber) {
         outcome = Outcome.FOUND;
-        path = new PathFinder.Result(outcome, edges, endNode);
+        forwardCount = forwardNumber;
+        backwardCount = backwardNumber;
         return true;
     }
 }

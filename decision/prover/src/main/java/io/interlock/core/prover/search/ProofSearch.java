@@ -44,6 +44,9 @@ public final class ProofSearch implements Prover {
     private final IdentityHashMap<Claim, Solution> solutions = new IdentityHashMap<>();
     private final Map<ReasonCode, List<Step>> commandProofs = new EnumMap<>(ReasonCode.class);
     private final Map<Facts, Bounds> boundsByFacts = new HashMap<>();
+    /** The generation of the {@link ArrayPool} in which {@link #boundsByFacts} is valid. */
+    private long poolGeneration;
+
     private long remainingConflictSteps;
     private boolean provesPermitsInFull;
     private boolean isRefused;
@@ -59,6 +62,7 @@ public final class ProofSearch implements Prover {
         this.workspace = workspace;
         this.stepLimit = stepLimit;
         remainingConflictSteps = stepLimit;
+        workspace.pool.releaseAll();
     }
 
     @Override
@@ -148,6 +152,10 @@ public final class ProofSearch implements Prover {
     }
 
     private Bounds getBounds(Facts facts) {
+        if (poolGeneration != workspace.pool.getGeneration()) {
+            poolGeneration = workspace.pool.getGeneration();
+            boundsByFacts.clear();
+        }
         return boundsByFacts.computeIfAbsent(facts, key -> new Bounds(new WorldSet(key), workspace));
     }
 

@@ -6,7 +6,6 @@ import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -30,11 +29,11 @@ final class RegionSearch {
     private int usedFeatures;
     private boolean usesPartialAtoms;
 
-    private final NodeSet reachedNodes = new NodeSet();
-    private final NodeSet blockedNodes = new NodeSet();
-    private final IntArrayList seeds;
+    private final NodeSet reachedNodes;
+    private final NodeSet blockedNodes;
+    private final PooledList seeds;
     /** The accepted nodes, followed by those of the certain component that is being examined. */
-    private final IntArrayList nodes = new IntArrayList();
+    private final PooledList nodes;
 
     private int acceptedCount;
     private int expandedCount;
@@ -46,11 +45,18 @@ final class RegionSearch {
     RegionSearch(SearchGraph certain, SearchGraph possible, IntList starts, Barrier barrier) {
         this.certain = certain;
         this.possible = possible;
-        adjacency = certain.worlds.getFacts().getModel().getAdjacency();
+        adjacency = certain.adjacency;
         barrierAtom = new Atom(certain.frame, IdIndex.ABSENT, barrier.features(), IdIndex.ABSENT, null);
         barrierNodes = barrier.nodes().toIntArray();
         partialAtoms = barrier.partialAtoms();
-        seeds = new IntArrayList(starts);
+        ArrayPool pool = certain.workspace.pool;
+        reachedNodes = new NodeSet(pool);
+        blockedNodes = new NodeSet(pool);
+        nodes = new PooledList(pool);
+        seeds = new PooledList(pool);
+        for (int index = 0; index < starts.size(); index++) {
+            seeds.addWord(starts.getInt(index));
+        }
     }
 
     /** Returns a part of the barrier that gives the same region, and keeps those of its features that are in {@code keptFeatures}. */
@@ -66,7 +72,7 @@ final class RegionSearch {
     }
 
     boolean isComplete() {
-        return acceptedCount == nodes.size() && seedIndex == seeds.size();
+        return acceptedCount == nodes.getSize() && seedIndex == seeds.getSize();
     }
 
     int getAcceptedCount() {
@@ -83,13 +89,13 @@ final class RegionSearch {
             visitCount++;
             certain.workspace.addVisits(1);
             if (!expandNode(nodes.getInt(expandedCount++))) {
-                for (int index = acceptedCount; index < nodes.size(); index++) {
+                for (int index = acceptedCount; index < nodes.getSize(); index++) {
                     blockedNodes.addNode(nodes.getInt(index));
                 }
-                nodes.size(acceptedCount);
+                nodes.truncateTo(acceptedCount);
                 expandedCount = acceptedCount;
-                seeds.size(seedCountBeforeComponent);
-            } else if (expandedCount == nodes.size()) {
+                seeds.truncateTo(seedCountBeforeComponent);
+            } else if (expandedCount == nodes.getSize()) {
                 acceptedCount = expandedCount;
                 return;
             }
@@ -98,14 +104,14 @@ final class RegionSearch {
 
     /** Returns whether a component is being examined. */
     private boolean startComponent() {
-        while (acceptedCount == nodes.size() && seedIndex < seeds.size()) {
+        while (acceptedCount == nodes.getSize() && seedIndex < seeds.getSize()) {
             int seed = seeds.getInt(seedIndex++);
             if (reachedNodes.addNode(seed)) {
-                nodes.add(seed);
-                seedCountBeforeComponent = seeds.size();
+                nodes.addWord(seed);
+                seedCountBeforeComponent = seeds.getSize();
             }
         }
-        return acceptedCount < nodes.size();
+        return acceptedCount < nodes.getSize();
     }
 
     /** Returns false if {@code node} certainly reaches the barrier. */
@@ -124,22 +130,28 @@ final class RegionSearch {
             usesPartialAtoms = true;
             return false;
         }
-        int size = nodes.size();
+        int preferredIndex = IdIndex.ABSENT;
+        boolean isGuided = (barrierAtom.features() & Feature.SOURCE) != 0;
         int endEdge = adjacency.getFirstEdge(node + 1);
         for (int edge = adjacency.getFirstEdge(node); edge < endEdge; edge++) {
             int neighbor = adjacency.getTarget(edge);
             if (certain.isConducting(edge)) {
                 if (reachedNodes.addNode(neighbor)) {
-                    nodes.add(neighbor);
+                    if (preferredIndex == IdIndex.ABSENT && isGuided && adjacency.isSourceward(edge)) {
+                        preferredIndex = nodes.getSize();
+                    }
+                    nodes.addWord(neighbor);
                 } else if (blockedNodes.containsNode(neighbor)) {
                     return false;
                 }
             } else if (possible.isConducting(edge)) {
-                seeds.add(neighbor);
+                seeds.addWord(neighbor);
             }
         }
-        if ((barrierAtom.features() & Feature.SOURCE) != 0) {
-            Traversal.preferSourceward(adjacency, nodes, expandedCount - 1, size);
+        if (preferredIndex != IdIndex.ABSENT) {
+            int preferred = nodes.getInt(preferredIndex);
+            nodes.setWord(preferredIndex, nodes.getInt(expandedCount));
+            nodes.setWord(expandedCount, preferred);
         }
         return true;
     }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The certain or the possible graph of one frame, with the searches that have been started in it. All atoms with the same
- * start share one {@link Exploration}. It is valid only until the state changes.
+ * start share one {@link Exploration}. It is valid only until the state changes, or the next {@link ProofSearch}
+ * on its workspace is created.
  */
 public final class SearchGraph {
     private static final int KIND_COUNT = EdgeKind.values().length;
@@ -38,9 +39,10 @@ public final class SearchGraph {
     final Frame frame;
     final Truth bound;
     final Workspace workspace;
+    final Adjacency adjacency;
 
     private final NetworkState state;
-    private final Adjacency adjacency;
+    private final long poolGeneration;
     /** Has the bit {@code point % 64} for each point whose value may not follow from its status in the state. */
     private final long overriddenPoints;
     /** One bit for each status whose value is the same at all other points, those that have been seen, and their values. */
@@ -62,6 +64,7 @@ public final class SearchGraph {
         this.bound = bound;
         Facts facts = worlds.getFacts();
         state = facts.state();
+        poolGeneration = workspace.pool.getGeneration();
         adjacency = facts.getModel().getAdjacency();
         long points = facts.replacedKey() == IdIndex.ABSENT ? 0 : 1L << facts.replacedKey();
         for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
@@ -87,9 +90,16 @@ public final class SearchGraph {
         return exploration.listNodes();
     }
 
+    void requireValid() {
+        if (poolGeneration != workspace.pool.getGeneration()) {
+            throw new IllegalStateException("a later check has reused the arrays of this search graph");
+        }
+    }
+
     Exploration getExploration(int start) {
+        requireValid();
         Exploration exploration = findExploration(start);
-        return exploration == null ? addExploration(start, IntList.of(start)) : exploration;
+        return exploration == null ? addExploration(start) : exploration;
     }
 
     /** Returns the search from all nodes with one of {@code features}, or null unless they are at most {@code maxCount}. */
@@ -106,7 +116,7 @@ public final class SearchGraph {
                 && frame.mode() == Mode.WORLD
                 && !worlds.hasAssumptions()
                 && worlds.getFacts().substitution() == Facts.Substitution.LIVE_SENSORS_UNKNOWN) {
-            return addExploration(key, IntList.of());
+            return addExploration(key);
         }
         boolean isEarth = (atom.features() & ~(EARTH | REPORTED_EARTH)) == 0;
         if (isEarth && workspace.earthIndex().countClosedEarths() > maxCount) {
@@ -126,7 +136,12 @@ public final class SearchGraph {
             }
         }
         // The kernel starts a cut from all candidates.
-        return bound != Truth.TRUE && targets.size() < candidates.size() ? null : addExploration(key, targets);
+        if (bound != Truth.TRUE && targets.size() < candidates.size()) {
+            return null;
+        }
+        exploration = addExploration(key);
+        targets.forEach(exploration::addStart);
+        return exploration;
     }
 
     boolean isConducting(int edge) {
@@ -179,8 +194,8 @@ public final class SearchGraph {
         return null;
     }
 
-    private Exploration addExploration(int key, IntList starts) {
-        explorations.add(new Exploration(this, key, starts, null));
+    private Exploration addExploration(int key) {
+        explorations.add(new Exploration(this, key, null));
         return explorations.getLast();
     }
 }

@@ -15,20 +15,25 @@ public final class SearchGuide {
     private static final int EARTHS = Feature.addSpecialCases(Feature.EARTH);
     private static final int SENSORS = Feature.addSpecialCases(Feature.LIVE_SENSOR);
 
-    /** For each node: the features that it can have without a tag, its only earthing switch, and its only sensor. */
-    private final int[] featureWords;
+    /** For each node, the features that it can have without a tag. Most searches read nothing else. */
+    private final char[] possibleFeatures;
+
+    /** For each node: its only earthing switch, and its only sensor. */
+    private final int[] shuntPoints;
 
     private final IntList earthingSwitches;
 
     public SearchGuide(GridModel model, FeatureIndex featureIndex) {
         earthingSwitches = IntImmutableList.toList(
                 IntStream.range(0, model.getSwitchCount()).filter(device -> model.getNode2(device) == IdIndex.ABSENT));
-        featureWords = new int[3 * model.getNodes().size()];
+        possibleFeatures = new char[model.getNodes().size()];
+        shuntPoints = new int[2 * possibleFeatures.length];
         for (int node = 0; node < model.getNodes().size(); node++) {
             int fixedFeatures = featureIndex.getFixedFeatures(node);
-            featureWords[3 * node] = Feature.addSpecialCases(fixedFeatures) | featureIndex.getVariableFeatures(node);
-            featureWords[3 * node + 1] = findOnlyPoint(model.getShuntPoints(node), model::isSwitch);
-            featureWords[3 * node + 2] = findOnlyPoint(model.getShuntPoints(node), point -> !model.isSwitch(point));
+            possibleFeatures[node] =
+                    (char) (Feature.addSpecialCases(fixedFeatures) | featureIndex.getVariableFeatures(node));
+            shuntPoints[2 * node] = findOnlyPoint(model.getShuntPoints(node), model::isSwitch);
+            shuntPoints[2 * node + 1] = findOnlyPoint(model.getShuntPoints(node), point -> !model.isSwitch(point));
         }
     }
 
@@ -41,13 +46,12 @@ public final class SearchGuide {
      * unless {@code overriddenPoints} has its bit.
      */
     boolean mayHaveFeature(int node, int features, NetworkState state, long overriddenPoints) {
-        int candidates = featureWords[3 * node] & features;
+        int candidates = possibleFeatures[node] & features;
         return candidates != 0
                 && ((candidates & ~(EARTHS | SENSORS)) != 0
-                        || ((candidates & EARTHS) != 0
-                                && mayBeActive(featureWords[3 * node + 1], state, overriddenPoints))
+                        || ((candidates & EARTHS) != 0 && mayBeActive(shuntPoints[2 * node], state, overriddenPoints))
                         || ((candidates & SENSORS) != 0
-                                && mayBeActive(featureWords[3 * node + 2], state, overriddenPoints)));
+                                && mayBeActive(shuntPoints[2 * node + 1], state, overriddenPoints)));
     }
 
     private static boolean mayBeActive(int point, NetworkState state, long overriddenPoints) {

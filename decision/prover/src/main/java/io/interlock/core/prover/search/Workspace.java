@@ -12,6 +12,8 @@ public final class Workspace {
 
     private static final int VISITS_PER_CHARGE = 4 * VISITS_PER_STEP;
 
+    final ArrayPool pool = new ArrayPool();
+
     private final Traversal traversal;
     private final EarthIndex earthIndex;
     private final SearchGuide guide;
