@@ -1,5 +1,6 @@
 package io.interlock.core.planning;
 
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.schedule.PlanNote;
 import io.interlock.core.api.schedule.PlanNote.Kind;
@@ -32,7 +33,7 @@ public final class SideEffects {
         model = plan.getModel();
         energizedBefore = plan.getStudy().copyEnergizedNodes();
         possiblySuppliedBefore = markPossiblySupplied();
-        measuredDeadBefore = graph.markRegion(graph.getDeadSensorNodes(), graph::isClosed);
+        measuredDeadBefore = graph.markRegion(graph.getSensorNodes(Reading.DEAD), graph::isClosed);
     }
 
     /** Lists all side effects. A change of {@code ownNodes} or of the switches that {@code isOwnSwitch} is the goal. */

@@ -57,9 +57,9 @@ public final class NodeGraph {
         return topology.getReading(point).isUnknown();
     }
 
-    public IntStream getDeadSensorNodes() {
+    public IntStream getSensorNodes(Reading reading) {
         return IntStream.range(model.getSwitchCount(), model.getPoints().size())
-                .filter(sensor -> topology.getReading(sensor) == Reading.DEAD)
+                .filter(sensor -> topology.getReading(sensor) == reading)
                 .map(model::getNode1);
     }
 

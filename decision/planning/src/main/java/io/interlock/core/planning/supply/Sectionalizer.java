@@ -96,7 +96,16 @@ public final class Sectionalizer {
                             .filter(breaker -> graph.getTerminals(breaker).noneMatch(blockers::isBlocked)),
                     Action.OPEN);
         }
-        return openUnloaded(device, breakers);
+        if (openUnloaded(device, breakers)) {
+            return true;
+        }
+        // The possible voltage can also come from the blocked side.
+        int[] breakersOfBothSides = IntStream.concat(
+                        IntStream.of(breakers),
+                        graph.findEnclosingBreakers(graph.getTerminals(device)).filter(blockers::canOpen))
+                .distinct()
+                .toArray();
+        return breakersOfBothSides.length > breakers.length && openUnloaded(device, breakersOfBothSides);
     }
 
     private IntSet collectProtectionZone(int node) {

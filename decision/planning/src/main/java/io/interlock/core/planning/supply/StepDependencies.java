@@ -1,5 +1,7 @@
 package io.interlock.core.planning.supply;
 
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.TagKind;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.planning.PlannedStep;
@@ -34,10 +36,15 @@ final class StepDependencies {
     private final IntList joiningSteps = new IntArrayList();
     private final Int2IntMap lastStepByNode = new Int2IntOpenHashMap();
     private final Int2IntMap isolatorStepByNode = new Int2IntOpenHashMap();
+    private final Int2IntMap openingStepByDevice = new Int2IntOpenHashMap();
     /** The roots of the islands with a source or load. Another island is live by an uncertain path, which its first load will use. */
     private final BitSet loadedIslands = new BitSet();
 
     private final Int2IntMap loadingStepByIsland = new Int2IntOpenHashMap();
+
+    /** The roots of the islands whose voltage excuses an earth. An earth that is known to be applied needs a live sensor. */
+    private final BitSet evidentlyLiveIslands = new BitSet();
+
     private int stepIndex;
 
     /** Creates a finder that replays the steps on {@code study}, which must be in the state before them. */
@@ -54,6 +61,13 @@ final class StepDependencies {
                 .filter(this::hasSourceOrLoad)
                 .map(islands::findRoot)
                 .forEach(loadedIslands::set);
+        boolean hasAppliedEarth =
+                graph.getNodes().flatMap(graph::getEarthingSwitches).anyMatch(graph::isClosed)
+                        || restrictions.getTags().stream().anyMatch(tag -> tag.kind() == TagKind.PORTABLE_EARTH);
+        (hasAppliedEarth ? graph.getSensorNodes(Reading.LIVE) : graph.getNodes())
+                .filter(study::isEnergized)
+                .map(islands::findRoot)
+                .forEach(evidentlyLiveIslands::set);
     }
 
     /** Returns the indexes of the earlier steps that {@code step} waits for. */
@@ -65,10 +79,15 @@ final class StepDependencies {
         if (!graph.isBreaker(step.getDevice())) {
             addIsolatorSteps(step.command(), predecessors);
         }
+        if (graph.isDisconnector(step.getDevice())) {
+            graph.getTerminals(step.getDevice())
+                    .forEach(node -> addSeparatingSteps(step.getDevice(), node, predecessors));
+        }
         if (step.command().isClose()) {
             addIslandSteps(step, footprint, predecessors);
         } else {
             holdDependencies.addOpening(stepIndex, step.getDevice(), predecessors);
+            openingStepByDevice.put(step.getDevice(), stepIndex);
         }
         footprint.forEach(node -> lastStepByNode.put(node, stepIndex));
         study.applyCommand(step.command());
@@ -88,8 +107,7 @@ final class StepDependencies {
                     other -> other != device
                             && graph.mayConduct(other)
                             && !restrictions.isSilent(model.getPointStation(other))
-                            && !(study.isEnergized(model.getNode1(other))
-                                    && study.isEnergized(model.getNode2(other)))));
+                            && hasDeadTerminal(other)));
         }
         if (graph.isDisconnector(device)) {
             graph.getTerminals(device)
@@ -98,17 +116,43 @@ final class StepDependencies {
         return footprint;
     }
 
-    /** The rules on isolation look through open breakers, as far as the next energized node. */
+    /** A footprint ends at silent stations, but a side may be dead only because of openings beyond them. */
+    private void addSeparatingSteps(int disconnector, int terminal, IntSet predecessors) {
+        IntSet side = new IntLinkedOpenHashSet();
+        if (!graph.searchRegion(
+                IntStream.of(terminal),
+                device -> device != disconnector && graph.mayConduct(device),
+                node -> side.add(node) && study.isEnergized(node))) {
+            addValues(openingStepByDevice, graph.getBoundary(side), predecessors);
+        }
+    }
+
+    /**
+     * The rules on isolation look through open breakers. A certain path to an evidently live island settles them.
+     * Without one, they read all that a terminal may reach.
+     */
     private void addIsolatorSteps(Command command, IntSet predecessors) {
         IntList zone = new IntArrayList();
-        graph.getTerminals(command.device())
-                .forEach(terminal -> graph.searchRegion(
+        for (int terminal : graph.getTerminals(command.device()).toArray()) {
+            graph.searchRegion(
+                    IntStream.of(terminal),
+                    device -> command.isClose() && (graph.isBreaker(device) || graph.isClosed(device)),
+                    node -> zone.add(node) && study.isEnergized(node));
+            int lastNode = zone.getInt(zone.size() - 1);
+            if (command.isClose() && !evidentlyLiveIslands.get(islands.findRoot(lastNode))) {
+                IntSet possibleZone = graph.collectRegion(
                         IntStream.of(terminal),
-                        device -> command.isClose() && (graph.isBreaker(device) || graph.isClosed(device)),
-                        node -> zone.add(node) && study.isEnergized(node)));
+                        device -> (graph.isBreaker(device) || graph.mayConduct(device)) && hasDeadTerminal(device));
+                addValues(openingStepByDevice, graph.getBoundary(possibleZone), predecessors);
+            }
+        }
         addValues(isolatorStepByNode, zone.intStream(), predecessors);
         addValues(lastStepByNode, zone.intStream().filter(study::isEnergized), predecessors);
         zone.forEach(node -> isolatorStepByNode.put(node, stepIndex));
+    }
+
+    private boolean hasDeadTerminal(int device) {
+        return !study.isEnergized(model.getNode1(device)) || !study.isEnergized(model.getNode2(device));
     }
 
     private void addIslandSteps(PlannedStep step, IntSet footprint, IntSet predecessors) {

@@ -291,6 +291,30 @@ class SupplyPlannerTest {
         assertThat(restoreWithUnknownSwitch(station, "G0", "U0")).containsExactly("U1", "G0", "T0");
     }
 
+    /** G - g -(G0)- bus with load D -[H9]- held -(H0)- ==== L ==== far, in the silent station S with a sensor */
+    @Test
+    void removesAPossibleVoltageFromTheBlockedSideOfADisconnector() {
+        SimulatedGrid chain = new SimulatedGrid(new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addBreaker("G0", "g", "bus", CLOSED)
+                .addLoad("D", "bus")
+                .addDisconnector("H9", "bus", "held", CLOSED)
+                .addBreaker("H0", "held", "near", CLOSED)
+                .selectStation("S")
+                .addSensor("V", "far")
+                .addLine("L", "near", "far")
+                .buildDefinition());
+        chain.tripBreakers("G0");
+        chain.releaseSwitches(List.of("G0"));
+        chain.addTag(TagKind.HOLD, "held");
+        chain.silenceStations(List.of("S"));
+
+        SupplyPlan plan = SupplyPlanner.createPlan(chain.getState(), new SupplyRequest(null, null));
+        OrderRunner.runOrders(chain, plan, 1);
+
+        assertThat(listDevices(plan)).containsExactly("H0", "H9", "G0");
+    }
+
     @Test
     void limitsAPlanToALoadOrAStation() {
         tripAndRelease("B0", "B1", "B2", "C0");
