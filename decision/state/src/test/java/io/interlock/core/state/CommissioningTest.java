@@ -125,6 +125,35 @@ class CommissioningTest {
         assertThat(isRefusedAsUnverified("spare")).isEqualTo(isSuspected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, CLOSED, true", "0, CLOSED OPEN, false", "61000, CLOSED OPEN, true"})
+    void withdrawsTheSuspicionOfAContactThatChattersAfterTheCommandFailed(
+            long delayMs, String laterValues, boolean isSuspected) {
+        declareSetup("g1", true, false);
+        verifyStation();
+        Decision decision = interlock.requestAndDispatch("spare", Action.OPEN);
+        interlock.changePoint("Q0", PointValue.OPEN);
+        interlock.reportStatus(STATION, decision.permitId(), CommandStatus.NOT_EXECUTED);
+        interlock.advanceTime(delayMs);
+
+        Stream.of(laterValues.split(" ")).forEach(value -> interlock.changePoint("Q0", PointValue.valueOf(value)));
+
+        assertThat(findWrongDeviceAlarm() != null).isEqualTo(isSuspected);
+        assertThat(isRefusedAsUnverified("spare")).isEqualTo(isSuspected);
+    }
+
+    @Test
+    void keepsTheSuspicionIfARepeatedCommandMovesTheWrongSwitchAgain() {
+        for (int count = 0; count < 2; count++) {
+            relayOpening("spare");
+            interlock.changePoint("Q0", PointValue.OPEN);
+            interlock.changePoint("Q0", PointValue.CLOSED);
+            interlock.advanceTime(1_000);
+        }
+
+        assertThat(findWrongDeviceAlarm().points()).containsExactly("spare", "Q0");
+    }
+
     @Test
     void withdrawsTheSuspicionWhenTheCommandedSwitchArrives() {
         declareSetup("g1", true, false);

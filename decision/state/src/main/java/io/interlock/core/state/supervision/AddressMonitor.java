@@ -113,13 +113,14 @@ final class AddressMonitor {
     Movement.Cause trackArrival(int device, Action action, boolean hasPermit, boolean mayBeOutdated) {
         ModelDefinition.Switch definition = model.getSwitch(device);
         trackDeparture(device, !hasPermit);
+        AddressEvidence evidence = supervision.evidence.findValue(definition.station());
         if (!hasPermit
                 && countsOnlyArrivals()
-                && !getCommands(definition.station()).isEmpty()
+                && (!getCommands(definition.station()).isEmpty()
+                        || (evidence != null && evidence.isSuspected(definition.id())))
                 && isUncommanded(definition)) {
             unexplainedArrivals.add(new Arrival(device, action, supervision.findLastMovement(device), mayBeOutdated));
         }
-        AddressEvidence evidence = supervision.evidence.findValue(definition.station());
         if (evidence != null && !evidence.suspicions().isEmpty()) {
             supervision.replaceEvidence(
                     evidence.withoutSuspicions(suspicion -> suspicion.device().equals(definition.id())
@@ -164,38 +165,46 @@ final class AddressMonitor {
     }
 
     private void checkArrival(Arrival arrival) {
-        for (AwaitedCommand command :
-                getCommands(model.getSwitch(arrival.device()).station())) {
+        ModelDefinition.Switch device = model.getSwitch(arrival.device());
+        Movement previous = arrival.previous();
+        long departureMs = previous != null && previous.cause() == Movement.Cause.UNCOMMANDED
+                ? previous.logTimeMs()
+                : Long.MIN_VALUE;
+        // A command causes one movement. A contact that returns to the same position without a new one is chattering.
+        boolean isChattering = departureMs != Long.MIN_VALUE;
+        for (AwaitedCommand command : getCommands(device.station())) {
             long startMs = command.deadlineMs() - getMovementTimeoutMs(command.synchronize());
-            if (command.action() != arrival.action()) {
-                continue;
+            if (command.action() == arrival.action() && departureMs <= startMs) {
+                isChattering = false;
+                if (!arrival.mayBeOutdated()
+                        && transaction.getLogTimeMs() - startMs <= computeOperatingWindowMs(command)
+                        && isUnmoved(command)) {
+                    suspectPoints(command, arrival.device());
+                }
             }
-            // A command causes one movement. A contact that returns to the same position again is chattering.
-            if (arrival.previous() != null
-                    && arrival.previous().cause() == Movement.Cause.UNCOMMANDED
-                    && arrival.previous().logTimeMs() > startMs) {
-                withdrawSuspicion(command, model.getPoints().getId(arrival.device()));
-            } else if (!arrival.mayBeOutdated()
-                    && transaction.getLogTimeMs() - startMs <= computeOperatingWindowMs(command)
-                    && isUnmoved(command)) {
-                suspectPoints(command, arrival.device());
-            }
+        }
+        if (isChattering) {
+            // The command of a suspicion may have failed since, and is then no longer awaited.
+            supervision.getEvidence(device.station()).suspicions().stream()
+                    .filter(suspicion -> suspicion.point().equals(device.id())
+                            && !suspicion.device().equals(device.id())
+                            && suspicion.action() == arrival.action()
+                            && transaction.getLogTimeMs() <= suspicion.deadlineMs())
+                    .forEach(suspicion -> withdrawSuspicion(device.station(), suspicion));
         }
     }
 
-    /** Releases {@code point}, and the commanded switch too unless another point is suspected because of {@code command}. */
-    private void withdrawSuspicion(AwaitedCommand command, String point) {
-        AddressEvidence evidence = supervision.getEvidence(command.station());
-        if (evidence.suspicions().contains(createSuspicion(point, command))) {
-            evidence = evidence.withoutSuspicions(createSuspicion(point, command)::equals);
-            Suspicion own = createSuspicion(command.device(), command);
-            if (evidence.suspicions().stream()
-                    .noneMatch(other -> other.device().equals(own.device())
-                            && !other.point().equals(own.point()))) {
-                evidence = evidence.withoutSuspicions(own::equals);
-            }
-            supervision.replaceEvidence(evidence, tables, transaction);
+    /** Releases the point of {@code suspicion}, and the commanded switch too unless another point is suspected because of it. */
+    private void withdrawSuspicion(String station, Suspicion suspicion) {
+        AddressEvidence evidence = supervision.getEvidence(station).withoutSuspicions(suspicion::equals);
+        String commanded = suspicion.device();
+        if (evidence.suspicions().stream()
+                .noneMatch(other ->
+                        other.device().equals(commanded) && !other.point().equals(commanded))) {
+            Suspicion own = new Suspicion(commanded, commanded, suspicion.action(), suspicion.deadlineMs());
+            evidence = evidence.withoutSuspicions(own::equals);
         }
+        supervision.replaceEvidence(evidence, tables, transaction);
     }
 
     private long computeOperatingWindowMs(AwaitedCommand command) {
