@@ -132,7 +132,8 @@ final class JournalIndex {
             return (kind == JournalRecord.Kind.MOVEMENT ? SwitchEventIndex.MOVEMENTS : SwitchEventIndex.OBSERVATIONS)
                     .createPrefix(query.station(), device);
         }
-        if (device != null) {
+        // Most entries about an order name no device.
+        if (device != null && kind != JournalRecord.Kind.ORDER) {
             return createPrefix(kind, DEVICE, device);
         }
         if (query.station() != null && !JournalRecords.KINDS_WITH_DERIVED_STATIONS.contains(kind)) {

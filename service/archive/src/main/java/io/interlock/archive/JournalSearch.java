@@ -1,11 +1,13 @@
 package io.interlock.archive;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.archive.store.KeyValueStore;
 import io.interlock.archive.store.KeyValueStore.Order;
 import io.interlock.archive.store.KeyValueStore.Row;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.state.IdType;
 import io.interlock.protocol.http.JournalPage;
 import io.interlock.protocol.http.JournalRecord;
 import java.util.ArrayList;
@@ -120,14 +122,8 @@ final class JournalSearch {
         if (++scannedCount > MAX_SCANNED_ENTRIES) {
             return version + "-0";
         }
-        byte[] key = Keys.ENTRY.createKey(version);
-        byte[] value = store.get(key);
-        if (value == null) {
-            return null;
-        }
-        List<JournalRecord> records = new JournalRecords(
-                        StoredEntry.fromRow(new Row(key, value)).decodeEntry(), model)
-                .listRecords(resource -> true);
+        List<JournalRecord> records =
+                readRecords(version).stream().map(this::addOrderEquipment).toList();
         for (int index = version == cursorVersion ? cursorIndex : 0; index < records.size(); index++) {
             JournalRecord record = records.get(query.isOldestFirst() ? index : records.size() - 1 - index);
             if (query.matchesRecord(record)) {
@@ -140,6 +136,37 @@ final class JournalSearch {
             }
         }
         return null;
+    }
+
+    private List<JournalRecord> readRecords(long version) {
+        byte[] key = Keys.ENTRY.createKey(version);
+        byte[] value = store.get(key);
+        return value == null
+                ? List.of()
+                : new JournalRecords(StoredEntry.fromRow(new Row(key, value)).decodeEntry(), model)
+                        .listRecords(resource -> true);
+    }
+
+    /** Most entries about an order lack its steps, so its equipment comes from the entry that created it. */
+    private JournalRecord addOrderEquipment(JournalRecord record) {
+        if (record.kind() != JournalRecord.Kind.ORDER || !record.devices().isEmpty()) {
+            return record;
+        }
+        String id = requireNonNull(record.id());
+        return readRecords(IdType.parseVersion(id)).stream()
+                .filter(created -> id.equals(created.id()))
+                .findFirst()
+                .map(created -> new JournalRecord(
+                        record.networkVersion(),
+                        record.wallTimeMs(),
+                        record.kind(),
+                        record.event(),
+                        record.user(),
+                        created.stations(),
+                        created.devices(),
+                        id,
+                        record.text()))
+                .orElse(record);
     }
 
     private List<Long> listVersions(byte[] prefix, long low, long high, Order direction, int maxCount) {

@@ -114,6 +114,18 @@ class JournalTest {
         }
         List<JournalRecord> all = entries.stream()
                 .flatMap(entry -> new JournalRecords(entry, MODEL).listRecords(resource -> true).stream())
+                .map(record -> record.kind() != Kind.ORDER
+                        ? record
+                        : new JournalRecord(
+                                record.networkVersion(),
+                                record.wallTimeMs(),
+                                record.kind(),
+                                record.event(),
+                                record.user(),
+                                List.of("B"),
+                                List.of("B.Q0"),
+                                record.id(),
+                                record.text()))
                 .toList();
 
         Random random = new Random(catchUpCount);
@@ -131,6 +143,34 @@ class JournalTest {
             matchCount += expected.isEmpty() ? 0 : 1;
         }
         assertThat(matchCount).isGreaterThan(150);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsEveryRecordOfAnOrderByItsEquipment(boolean filtersByStation) {
+        SwitchingOrder order = (SwitchingOrder) interlock.submitRequest(
+                "carol",
+                new Request.OrderRequest.CreateOrder(
+                        null, "Outage", List.of(new OrderStep("B.Q0", Action.OPEN, false, null)), false, List.of()));
+        interlock.submitRequest("alice", new Request.OrderRequest.StartOrder(null, order.id(), false));
+        interlock.submitRequest("alice", new Request.OrderRequest.CancelOrder(null, order.id(), null));
+        JournalQuery query = new JournalQuery(
+                Set.of(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                filtersByStation ? "B" : null,
+                filtersByStation ? Set.of() : Set.of("B.Q0"),
+                null,
+                true,
+                1,
+                null);
+
+        assertThat(readPages(ArchivedRun.createArchive(listEntries()), query))
+                .map(JournalRecord::event)
+                .containsExactly("CREATED", "STARTED", "CANCELLED");
     }
 
     @Test

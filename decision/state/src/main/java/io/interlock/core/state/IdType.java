@@ -1,7 +1,7 @@
 package io.interlock.core.state;
 
 /** The kinds of generated id. An id names the incarnation and the entry that created it, so it is never reused. */
-enum IdType {
+public enum IdType {
     DECISION("d"),
     PERMIT("p"),
     OVERRIDE("o"),
@@ -19,5 +19,10 @@ enum IdType {
 
     String formatId(long incarnation, long version) {
         return prefix + "-" + Long.toString(incarnation, Character.MAX_RADIX) + "-" + version;
+    }
+
+    /** Returns the network version of the entry that created the order, permit or tag {@code id}. */
+    public static long parseVersion(String id) {
+        return Long.parseLong(id.substring(id.lastIndexOf('-') + 1));
     }
 }
