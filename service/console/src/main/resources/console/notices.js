@@ -16,7 +16,11 @@ const MAX_NOTICE_COUNT = 200;
 function describeOrder({ id, title, state, author, operator, approver, cancelledBy, stopReason }, user) {
   const result =
     state === "CANCELLED"
-      ? cancelledBy !== user.name && [createBadge(state), ` by ${cancelledBy}`, stopReason && `: ${stopReason}`]
+      ? cancelledBy !== user.name && [
+          createBadge(state),
+          cancelledBy && ` by ${cancelledBy}`,
+          stopReason && `: ${stopReason}`,
+        ]
       : state === "READY" && [createBadge("APPROVED"), ` by ${approver}`];
   return (
     (operator ?? author) === user.name &&
