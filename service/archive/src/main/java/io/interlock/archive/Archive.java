@@ -42,6 +42,7 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
 
     private final KeyValueStore store;
     private final JournalIndex journalIndex;
+    private final AbsentKeyCache absentReceipts = new AbsentKeyCache();
     private volatile StoredEntry lastEntry;
 
     public Archive(KeyValueStore store) {
@@ -89,6 +90,11 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
             }
         }
         journalIndex.writeRows(rows, appended, getLastVersion());
+        for (Row row : rows) {
+            if (Keys.RECEIPT.containsKey(row.key())) {
+                absentReceipts.invalidateKey(row.key());
+            }
+        }
         lastEntry = previous;
     }
 
@@ -137,8 +143,14 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
 
     /** Returns the first request with this idempotency key, and its reply. */
     public @Nullable Receipt findReceipt(String user, String requestId) {
-        StoredEntry entry = findIndexedEntry(Keys.RECEIPT.createKey(user, requestId));
+        byte[] key = Keys.RECEIPT.createKey(user, requestId);
+        StoredEntry entry = absentReceipts.isKnownAbsent(key) ? null : findIndexedEntry(key);
         return entry == null ? null : entry.decodeEntry().receipt();
+    }
+
+    /** Reads the store now, so that {@link #findReceipt} on another thread need not while this key is unused. */
+    public void prefetchReceipt(String user, String requestId) {
+        absentReceipts.probeKey(Keys.RECEIPT.createKey(user, requestId), key -> store.get(key) == null);
     }
 
     /** Returns the last value of a decision, permit, override, tag or administrative change. */

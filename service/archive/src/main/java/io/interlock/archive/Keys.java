@@ -41,6 +41,10 @@ enum Keys {
         return key;
     }
 
+    boolean containsKey(byte[] key) {
+        return key[0] == prefix;
+    }
+
     byte[] createKey(long number) {
         return appendNumber(createKey(), number);
     }

@@ -59,6 +59,19 @@ class ArchiveTest {
     }
 
     @Test
+    void findsAReceiptThatWasAppendedAfterItsPrefetch() {
+        Archive copy = new Archive(new MemoryStore());
+        copy.prefetchReceipt("alice", "=request0");
+        assertThat(copy.findReceipt("alice", "=request0")).isNull();
+
+        copy.appendEncoded(archive.readEncoded(0, Integer.MAX_VALUE));
+
+        assertThat(copy.findReceipt("alice", "=request0").reply()).isEqualTo(RUN.decisions.getFirst());
+        copy.prefetchReceipt("alice", "=request0");
+        assertThat(copy.findReceipt("alice", "=request0")).isNotNull();
+    }
+
+    @Test
     void searchesEachIndexInPages() {
         List<Decision> bobDecisions = RUN.decisions.reversed().stream()
                 .filter(decision -> decision.user().equals("bob"))

@@ -39,7 +39,7 @@ public interface ReplicaService {
     /** Returns the enabled user called {@code name}. For a known user, the future is already complete. */
     CompletableFuture<Optional<User>> findUserIgnoringCase(String name);
 
-    /** Has the leader decide {@code submission}, and returns the reply once it is committed. */
+    /** Has the leader decide {@code submission}, and returns the reply once it is committed. It may read one key from disk. */
     CompletableFuture<Resource> submitRequest(Submission submission);
 
     /**

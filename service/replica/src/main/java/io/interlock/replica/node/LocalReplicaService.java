@@ -29,6 +29,7 @@ import io.interlock.replica.monitoring.StatusTracker;
 import io.interlock.replica.peer.LeaderOperation;
 import io.interlock.replica.reads.QueryRunner;
 import io.interlock.replica.routing.OperationRouter;
+import io.interlock.replication.ReplicationStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,7 @@ final class LocalReplicaService implements ReplicaService {
         long timeoutMs = request instanceof Request.ProposeModel || request instanceof Request.ApproveChange
                 ? ADMINISTRATION_TIMEOUT_MS
                 : context.settings().requestTimeoutMs();
+        prefetchReceipt(submission);
         return admitOperation(submission.user(), isUrgent, new LeaderOperation.Decide(submission), timeoutMs);
     }
 
@@ -181,6 +183,14 @@ final class LocalReplicaService implements ReplicaService {
                     result.completeFuture(reply);
                 }));
         return reply;
+    }
+
+    /** Moves the archive lookup of a new {@code requestId} from the leader's state thread to the caller's. */
+    private void prefetchReceipt(Submission submission) {
+        String requestId = submission.request().requestId();
+        if (requestId != null && context.environment().log().getStatus().role() == ReplicationStatus.Role.LEADER) {
+            context.environment().archive().prefetchReceipt(submission.user(), requestId);
+        }
     }
 
     /** A user is reported as unknown only after a linearizable read, because it may have just been created. */

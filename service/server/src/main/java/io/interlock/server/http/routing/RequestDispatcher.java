@@ -122,7 +122,9 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                                 .thenApply(
                                         body -> new Exchange(request, parameters, user.orElse(null), authorizer, body)),
                         eventLoop)
-                .thenCompose(exchange -> route.handler().apply(exchange))
+                // Relaying a failure captures a stack trace, which must not happen on an overloaded state thread.
+                .thenCompose(
+                        exchange -> route.handler().apply(exchange).whenCompleteAsync((reply, error) -> {}, eventLoop))
                 .whenCompleteAsync(
                         (reply, error) -> {
                             HttpServerResponse response = request.response();
