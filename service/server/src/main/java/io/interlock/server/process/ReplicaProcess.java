@@ -116,7 +116,7 @@ public final class ReplicaProcess implements AutoCloseable {
         replica.setWarmingUp(true);
         replica.trackArchiveVerification(opened.verification());
         addResource(ApiServer.start(configuration.http(), replica.getService(), registry));
-        ProcessWarmUp.startAfterRecovery(replica);
+        resources.add(ProcessWarmUp.startAfterRecovery(replica, models)::interrupt);
         addAsynchronousShutdown(() -> CompletableFuture.completedFuture(environment.log())
                 .thenComposeAsync(ReplicatedLog::transferLeadership, environment.stateLoop()));
         LOGGER.info(

@@ -3,15 +3,19 @@ package io.interlock.server.warmup;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.interlock.archive.ArchiveEntry;
+import io.interlock.core.api.EncodedModel;
 import io.interlock.core.api.Outcome;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
+import io.interlock.core.state.InterlockState;
+import io.interlock.core.state.ModelCache;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.CodecPreloader;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.protocol.http.Problem;
 import io.interlock.replica.ReplicaService;
+import io.interlock.replica.ReplicaService.Consistency;
 import io.interlock.replica.ReplicaStatus;
 import io.interlock.replica.node.Replica;
 import io.interlock.replica.peer.PeerMessage;
@@ -39,11 +43,16 @@ public final class ProcessWarmUp {
     /** After this many, real requests warm a leader up, and synthetic ones would only delay them. */
     private static final long LOADED_DECISION_COUNT = 10;
 
+    /** With fewer cores, the synthetic decisions and their compilation would delay real ones. */
+    private static final int MIN_CORES_FOR_DECISIONS = 4;
+
+    private static final int MAX_COMMAND_COUNT = 8_000;
+
     private ProcessWarmUp() {}
 
-    /** Returns at once. {@code replica} is warming up until the end or a failure, which only leaves it slower. */
-    public static void startAfterRecovery(Replica replica) {
-        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+    /** Returns the started thread, which an interrupt ends early. {@code replica} is warming up until the end or a failure, which only leaves it slower. */
+    public static Thread startAfterRecovery(Replica replica, ModelCache models) {
+        return Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             preloadCodecs();
             waitUntilFresh(replica.getService(), QUORUM_TIMEOUT, FRESHNESS_TIMEOUT);
             if (replica.countOwnDecisions() < LOADED_DECISION_COUNT) {
@@ -52,14 +61,45 @@ public final class ProcessWarmUp {
                 LOGGER.info("Skipping the warm-up, because this replica already leads under load");
             }
             replica.setWarmingUp(false);
+            if (getDuration().isPositive() && Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_DECISIONS) {
+                exerciseDecisions(replica, models);
+            }
         });
+    }
+
+    private static Duration getDuration() {
+        return Duration.ofMillis(Long.getLong(DURATION_PROPERTY, DEFAULT_DURATION_MS));
+    }
+
+    /** Runs beside the service on at most half a core, until enough synthetic or real commands are decided. */
+    private static void exerciseDecisions(Replica replica, ModelCache models) {
+        long startNs = System.nanoTime();
+        try {
+            EncodedModel model = replica.getService()
+                    .queryState(ReplicaService.SYSTEM_USER, Consistency.RECENT, InterlockState::getEncodedModel)
+                    .join();
+            DecisionWarmUp warmUp = new DecisionWarmUp(model, models);
+            int commandCount = Math.min(MAX_COMMAND_COUNT, warmUp.getDeviceCount());
+            for (int count = 0;
+                    count < commandCount && replica.countOwnDecisions() < MAX_COMMAND_COUNT && !Thread.interrupted();
+                    count++) {
+                long commandStartNs = System.nanoTime();
+                warmUp.runCommand();
+                LockSupport.parkNanos(System.nanoTime() - commandStartNs);
+            }
+            LOGGER.info(
+                    "Warmed up the evaluator in {} ms with the decisions {}",
+                    NANOSECONDS.toMillis(System.nanoTime() - startNs),
+                    warmUp.getCountByOutcome());
+        } catch (RuntimeException e) {
+            LOGGER.warn("The warm-up of the evaluator ended early: {}", e.toString());
+        }
     }
 
     private static void exerciseCommandPath() {
         long startNs = System.nanoTime();
         try {
-            Map<Outcome, Integer> countByOutcome = new CommandPathWarmUp()
-                    .exerciseCommandPath(Duration.ofMillis(Long.getLong(DURATION_PROPERTY, DEFAULT_DURATION_MS)));
+            Map<Outcome, Integer> countByOutcome = new CommandPathWarmUp().exerciseCommandPath(getDuration());
             LOGGER.info(
                     "Warmed up in {} ms with the decisions {}",
                     NANOSECONDS.toMillis(System.nanoTime() - startNs),
