@@ -6,11 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** How much the state thread may search in one attempt to decide a request. See journal/two-tiers.md. */
 public final class SearchAttempt {
-    /** About 2 ms. */
-    private static final long STEP_LIMIT = 10_000;
+    /** About 4 ms. A worker's search and the attempt with its hints together cost more than finishing such a request. */
+    private static final long STEP_LIMIT = 40_000;
 
-    /** The alternative to a longer search is a refusal. */
-    private static final long LAST_STEP_LIMIT = 40_000;
+    /** For the searches whose hints are outdated, while a worker can still repeat them. */
+    private static final long OUTDATED_HINT_STEP_LIMIT = 10_000;
 
     /** Limits all work, that of the kernel and the texts included. */
     public static final SearchAttempt FIRST = new SearchAttempt(null, false);
@@ -34,7 +34,7 @@ public final class SearchAttempt {
             return hints == null
                     ? workspace.getWorkMeter().runWithin(STEP_LIMIT, check)
                     : workspace.runWith(
-                            new HintedSolver(hints, isLast ? LAST_STEP_LIMIT : STEP_LIMIT, isLast),
+                            new HintedSolver(hints, isLast ? STEP_LIMIT : OUTDATED_HINT_STEP_LIMIT, isLast),
                             Long.MAX_VALUE,
                             check);
         } catch (WorkMeter.LimitExceededException | HintedSolver.MissingHintException e) {
