@@ -114,9 +114,9 @@ public final class Adjacency {
         return offsets[node];
     }
 
-    /** Returns whether {@code edge} leads closer to a source in the normal positions. It only orders searches. */
-    public boolean isSourceward(int edge) {
-        return (edgeWords[2 * edge + 1] & SOURCEWARD_FLAG) != 0;
+    /** Returns 1 if {@code edge} leads closer to a source in the normal positions, and else 0. It only orders searches. */
+    public int getSourcewardBit(int edge) {
+        return (edgeWords[2 * edge + 1] & SOURCEWARD_FLAG) >>> KIND_BITS;
     }
 
     public int getTarget(int edge) {

@@ -24,7 +24,7 @@ public record Domain(Frame frame, int start, int feature, int barrierFeatures) {
     /** Returns the elements at {@code nodes}, whether {@code start} reaches those or not. */
     public IntList listElementsAt(IntList nodes, Facts facts) {
         WorldSet worlds = new WorldSet(facts);
-        IntSet elements = new IntLinkedOpenHashSet();
+        IntSet elements = new IntLinkedOpenHashSet(0);
         nodes.forEach(node -> {
             if (feature == HELD_LOAD && facts.hasTagFeature(node, HELD_LOAD)) {
                 elements.add(node);

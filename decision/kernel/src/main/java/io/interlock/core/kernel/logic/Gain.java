@@ -64,13 +64,13 @@ public record Gain(SwitchMovement movement) {
 
     /** Atoms are monotone, so a close can only make them true, and an opening only false. */
     private Formula deriveLiteral(Literal literal) {
-        Atom atom = literal.atom();
-        Mode mode = atom.frame().mode();
+        Mode mode = literal.atom().frame().mode();
         if (mode != Mode.WORLD && (mode != Mode.POSSIBLE || !movement.isClose())) {
             throw new IllegalArgumentException("in mode " + mode + ", a frame does not follow the moved device");
         }
+        Literal open = avoidsDevice(literal.atom(), literal.atom().start());
         return literal.isPositive() == movement.isClose()
-                ? allOf(usesDevice(atom), not(avoidsDevice(atom, atom.start())))
+                ? allOf(usesDevice(open.atom()), open.negate())
                 : Formula.of(false);
     }
 
@@ -96,7 +96,7 @@ public record Gain(SwitchMovement movement) {
     }
 
     /** {@code start} reaches a target of {@code atom} with the device open. */
-    private Formula avoidsDevice(Atom atom, int start) {
+    private Literal avoidsDevice(Atom atom, int start) {
         return new Literal(atom.withStart(atom.frame().withPosition(movement.device(), false), start), true);
     }
 
@@ -104,9 +104,8 @@ public record Gain(SwitchMovement movement) {
     private Formula fixFormula(Formula formula, boolean isMoved) {
         return switch (formula) {
             case Literal(Atom atom, boolean isPositive) -> {
-                Formula path = isMoved == movement.isClose()
-                        ? anyOf(avoidsDevice(atom, atom.start()), usesDevice(atom))
-                        : avoidsDevice(atom, atom.start());
+                Literal open = avoidsDevice(atom, atom.start());
+                Formula path = isMoved == movement.isClose() ? anyOf(open, usesDevice(open.atom())) : open;
                 yield isPositive ? path : not(path);
             }
 

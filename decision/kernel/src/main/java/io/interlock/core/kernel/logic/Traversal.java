@@ -155,7 +155,7 @@ public final class Traversal {
                 return false;
             } else if (value == Truth.TRUE) {
                 addNode(neighbor, numbers[node] - firstNumber, edge);
-                if (isGuided && adjacency.isSourceward(edge)) {
+                if (isGuided && adjacency.getSourcewardBit(edge) != 0) {
                     IntArrays.swap(queue, index + 1, size - 1);
                     isGuided = false;
                 }

@@ -27,6 +27,8 @@ final class BarrierFilter implements IntPredicate {
     /** The indices in {@link #component} of the nodes that lead toward a source. */
     private final PooledList preferredIndices;
 
+    private boolean isTruncated;
+
     BarrierFilter(Workspace workspace, WorldSet worlds, Frame frame, Barrier barrier, int maxComponentSize) {
         this.maxComponentSize = maxComponentSize;
         graph = new SearchGraph(workspace, worlds, frame, Truth.TRUE);
@@ -58,6 +60,11 @@ final class BarrierFilter implements IntPredicate {
         return !isBlocked;
     }
 
+    /** Returns whether it may have accepted too many nodes. */
+    boolean isTruncated() {
+        return isTruncated;
+    }
+
     private void blockComponent() {
         for (int index = 0; index < component.getSize(); index++) {
             blockedNodes.addNode(component.getInt(index));
@@ -82,7 +89,7 @@ final class BarrierFilter implements IntPredicate {
                     continue;
                 }
                 if (examinedNodes.addNode(neighbor)) {
-                    if (isGuided && adjacency.isSourceward(edge)) {
+                    if (isGuided && adjacency.getSourcewardBit(edge) != 0) {
                         preferredIndices.addWord(component.getSize());
                     }
                     component.addWord(neighbor);
@@ -91,6 +98,7 @@ final class BarrierFilter implements IntPredicate {
                 }
             }
         }
+        isTruncated |= component.getSize() > maxComponentSize;
         return false;
     }
 }

@@ -9,6 +9,9 @@ final class Budget {
     /** Creating a part of a formula takes as long as visiting this many nodes of the grid. */
     static final long STEPS_PER_FORMULA = 4;
 
+    /** Whether a {@link PathRouter} of this search has failed, or a long filter costs little beside the work so far. */
+    boolean usesLongFilters;
+
     private final Workspace workspace;
     private final long firstStep;
     private final long stepLimit;

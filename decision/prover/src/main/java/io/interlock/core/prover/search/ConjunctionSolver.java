@@ -78,6 +78,12 @@ final class ConjunctionSolver {
         if (refuted != null) {
             return refuted;
         }
+        return routePaths(cache, uncertain, depth);
+    }
+
+    private Result routePaths(SearchCache cache, List<Literal> required, int depth) {
+        WorldSet worlds = cache.worlds;
+        List<Literal> uncertain = new ArrayList<>(required);
         IntList points = new IntArrayList();
         Literal blocked = router.closePaths(cache, uncertain, points);
         if (blocked != null && !points.isEmpty()) {
@@ -90,8 +96,10 @@ final class ConjunctionSolver {
                 blocked != null || points.isEmpty() ? null : findForbiddenPath(cache.withValues(points, true));
         if (blocked == null && violation == null) {
             return new Satisfied(points);
+        } else if ((blocked == null || !points.isEmpty()) && router.lengthenFilters()) {
+            return routePaths(cache, required, depth);
         }
-        refuted = blocked != null && points.isEmpty()
+        Refuted refuted = blocked != null && points.isEmpty()
                 ? findBlockedPath(cache, List.of(blocked), Long.MAX_VALUE)
                 : findBlockedPath(cache, positives, LOCAL_SEARCH_VISITS);
         if (refuted != null) {

@@ -1,5 +1,6 @@
 package io.interlock.core.prover.search;
 
+import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A resumable search of a {@link SearchGraph}. It numbers the nodes in the order in which it reaches them. */
 final class Exploration {
+
+    private static final int MAX_BATCH_SIZE = 64;
     private static final long EXPANDED_FLAG = Long.MIN_VALUE;
 
     /** The start, or the negated features of several starts. */
@@ -26,6 +29,7 @@ final class Exploration {
 
     private int queueHead;
     private int expandedCount;
+    private boolean isSaved;
 
     /** A {@code key} that is no node leaves it without a start. Unless {@code region} is null, it stays within that. */
     Exploration(SearchGraph graph, int key, @Nullable IntPredicate region) {
@@ -42,7 +46,9 @@ final class Exploration {
     }
 
     void addStart(int node) {
-        addNode(node, IdIndex.ABSENT);
+        if ((region == null || region.test(node)) && reachedNodes.addNode(node)) {
+            entries.addWord(node);
+        }
     }
 
     int getSize() {
@@ -71,31 +77,40 @@ final class Exploration {
         return IntArrayList.wrap(nodes);
     }
 
-    /** Adds the neighbors of the oldest unexpanded node or, if {@code isGuided}, of one that leads toward a source. */
-    void expandNode(boolean isGuided) {
-        graph.workspace.addVisits(1);
-        int number = isGuided && preferredNumbers.getSize() > 0 ? preferredNumbers.popInt() : queueHead++;
-        while ((entries.getWord(number) & EXPANDED_FLAG) != 0) {
-            number = queueHead++;
-        }
-        int node = getNode(number);
-        entries.setWord(number, entries.getWord(number) | EXPANDED_FLAG);
-        expandedCount++;
-        int endEdge = adjacency.getFirstEdge(node + 1);
-        for (int edge = adjacency.getFirstEdge(node); edge < endEdge; edge++) {
-            if (graph.isConducting(edge)
-                    && addNode(adjacency.getTarget(edge), number)
-                    && isGuided
-                    && adjacency.isSourceward(edge)) {
-                preferredNumbers.addWord(getSize() - 1);
+    /** Expands a batch of nodes, up to {@code visitLimit} in all: each time the oldest or, if {@code isGuided}, one that leads toward a source. */
+    void expandNodes(long visitLimit, boolean isGuided) {
+        // A long search looks for its end less often, and so overshoots a little.
+        long maxCount = Math.min(visitLimit - expandedCount, Math.min(2 + expandedCount / 8, MAX_BATCH_SIZE));
+        int count = 0;
+        for (; count < maxCount && !isExhausted(); count++, expandedCount++) {
+            int number = isGuided && preferredNumbers.getSize() > 0 ? preferredNumbers.popInt() : queueHead++;
+            while ((entries.getWord(number) & EXPANDED_FLAG) != 0) {
+                number = queueHead++;
+            }
+            int node = getNode(number);
+            entries.setWord(number, entries.getWord(number) | EXPANDED_FLAG);
+            int endEdge = adjacency.getFirstEdge(node + 1);
+            // No predictor knows which switches are closed, so this loop does not branch on them.
+            for (int edge = adjacency.getFirstEdge(node); edge < endEdge; edge++) {
+                int neighbor = adjacency.getTarget(edge);
+                int passes = graph.getConductingBit(edge);
+                if (region != null && passes != 0 && !region.test(neighbor)) {
+                    continue;
+                }
+                int isNew = reachedNodes.addNodeIf(neighbor, passes);
+                if (isGuided) {
+                    preferredNumbers.addWordIf(getSize(), isNew & adjacency.getSourcewardBit(edge));
+                }
+                entries.addWordIf(((number + 1L) << Integer.SIZE) | neighbor, isNew);
             }
         }
+        graph.workspace.addVisits(count);
     }
 
     /** Returns whether it has reached all nodes within {@code visitLimit} expansions. */
     boolean expandAll(long visitLimit) {
         while (!isExhausted() && expandedCount < visitLimit) {
-            expandNode(false);
+            expandNodes(visitLimit, false);
         }
         return isExhausted();
     }
@@ -125,6 +140,23 @@ final class Exploration {
         return getNode(number);
     }
 
+    /** Returns the first number from {@code firstNumber} on whose node has a feature of {@code atom}, or else the size. */
+    int findTarget(Atom atom, int firstNumber) {
+        int number = firstNumber;
+        while (number < getSize() && !graph.isTarget(atom, getNode(number))) {
+            number++;
+        }
+        return number;
+    }
+
+    /** Adds this exhausted search to the {@link IslandCache}, if it is a whole large component. */
+    void saveIsland() {
+        if (getSize() >= IslandCache.MIN_NODE_COUNT && key >= 0 && region == null && !isSaved) {
+            isSaved = true;
+            graph.workspace.islands.addIsland(this);
+        }
+    }
+
     int findNumber(int node) {
         int number = getSize() - 1;
         while (getNode(number) != node) {
@@ -135,14 +167,6 @@ final class Exploration {
 
     private int getPredecessor(int number) {
         return (int) ((entries.getWord(number) & ~EXPANDED_FLAG) >>> Integer.SIZE) - 1;
-    }
-
-    private boolean addNode(int node, int predecessor) {
-        if ((region != null && !region.test(node)) || !reachedNodes.addNode(node)) {
-            return false;
-        }
-        entries.addWord(((predecessor + 1L) << Integer.SIZE) | node);
-        return true;
     }
 
     private int findEdge(int origin, int target) {

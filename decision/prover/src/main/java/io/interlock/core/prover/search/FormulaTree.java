@@ -372,7 +372,7 @@ final class FormulaTree {
             if (own.refutedLiteral != null || currentCase.equals(own.negation.requiringCase)) {
                 return Truth.FALSE;
             }
-            if (scope.isExact() && currentCase.equals(own.requiringCase)) {
+            if (own.negation.refutedLiteral != null || (scope.isExact() && currentCase.equals(own.requiringCase))) {
                 return Truth.TRUE;
             }
             Attempt current = scope.isExact() ? scope.getAttempt(literal) : own;

@@ -13,11 +13,31 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a world for a conjunction greedily, by closing one path after another. */
-record PathRouter(List<Literal> literals, Budget budget) {
+final class PathRouter {
     /** The search for a certain path only improves a world, so it is short. */
     static final int CERTAIN_PATH_VISITS = 384;
 
-    private static final int MAX_COMPONENT_SIZE = 2_048;
+    /** The nodes of one certain component that a {@link BarrierFilter} examines at first, and after a failure. */
+    private static final int SHORT_COMPONENT_SIZE = 256;
+
+    private static final int LONG_COMPONENT_SIZE = 2_048;
+
+    private final List<Literal> literals;
+    private final Budget budget;
+    private boolean hasTruncatedFilter;
+
+    PathRouter(List<Literal> literals, Budget budget) {
+        this.literals = literals;
+        this.budget = budget;
+    }
+
+    /** After a failure, returns whether long filters may give another result. The rest of the search then uses those. */
+    boolean lengthenFilters() {
+        boolean wasTruncated = hasTruncatedFilter;
+        hasTruncatedFilter = false;
+        budget.usesLongFilters = true;
+        return wasTruncated;
+    }
 
     /** Adds the uncertain points of a path for each of {@code required}. Returns the first that has none, or null. */
     @Nullable
@@ -83,14 +103,21 @@ record PathRouter(List<Literal> literals, Budget budget) {
         if (barrier.nodes().contains(atom.start())) {
             return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
         }
-        PathFinder.Result path = budget.getWorkspace()
-                .pathFinder()
-                .findPathWithin(worlds, atom, budget.requireVisits(), createFilter(worlds, atom, barrier));
+        BarrierFilter filter = createFilter(worlds, atom, barrier);
+        PathFinder.Result path =
+                budget.getWorkspace().pathFinder().findPathWithin(worlds, atom, budget.requireVisits(), filter);
+        hasTruncatedFilter |= filter.isTruncated() && !budget.usesLongFilters;
         budget.requireSteps();
         return path;
     }
 
     private BarrierFilter createFilter(WorldSet worlds, Atom atom, Barrier barrier) {
-        return new BarrierFilter(budget.getWorkspace(), worlds, atom.frame(), barrier, MAX_COMPONENT_SIZE);
+        budget.usesLongFilters |= Workspace.VISITS_PER_STEP * budget.getUsedSteps() > LONG_COMPONENT_SIZE;
+        return new BarrierFilter(
+                budget.getWorkspace(),
+                worlds,
+                atom.frame(),
+                barrier,
+                budget.usesLongFilters ? LONG_COMPONENT_SIZE : SHORT_COMPONENT_SIZE);
     }
 }

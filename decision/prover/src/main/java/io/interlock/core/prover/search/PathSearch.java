@@ -1,7 +1,5 @@
 package io.interlock.core.prover.search;
 
-import static java.util.Objects.requireNonNull;
-
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.prover.search.PathFinder.Outcome;
@@ -16,6 +14,9 @@ public final class PathSearch {
 
     private static final int TARGETS_PER_VISIT = 8;
 
+    /** After this many visits, the search consults the {@link IslandCache}. */
+    private static final int FIRST_ISLAND_VISITS = 64;
+
     private final SearchGraph graph;
     private final Atom atom;
     private final Exploration forward;
@@ -25,6 +26,10 @@ public final class PathSearch {
 
     private int backwardCount;
     private long nextListingCount;
+    private long nextIslandCount = FIRST_ISLAND_VISITS;
+    /** The number of nodes around the end that has no path. */
+    private int cutSize;
+
     private Outcome outcome = Outcome.LIMIT_REACHED;
 
     PathSearch(SearchGraph graph, Atom atom) {
@@ -51,20 +56,22 @@ public final class PathSearch {
             Exploration other = backward;
             if (forward.isExhausted()
                     && (other == null || !other.isExhausted() || forward.getSize() <= other.getSize())) {
-                outcome = Outcome.START_EXHAUSTED;
+                endExhausted(Outcome.START_EXHAUSTED, forward);
             } else if (other != null && other.isExhausted()) {
-                outcome = Outcome.TARGET_EXHAUSTED;
+                endExhausted(Outcome.TARGET_EXHAUSTED, other);
+            } else if (forward.getExpandedCount() >= nextIslandCount) {
+                searchAroundIsland();
             } else if (other == null) {
                 if (forward.getExpandedCount() >= visitLimit) {
                     break;
                 }
-                forward.expandNode(isGuided);
+                forward.expandNodes(visitLimit, isGuided);
             } else {
                 Exploration side = forward.getExpandedCount() <= other.getExpandedCount() ? forward : other;
                 if (2L * side.getExpandedCount() >= visitLimit) {
                     break;
                 }
-                side.expandNode(false);
+                side.expandNodes(visitLimit - visitLimit / 2, false);
             }
         }
         return outcome;
@@ -98,7 +105,27 @@ public final class PathSearch {
     int getProofSize() {
         return outcome == Outcome.FOUND
                 ? forward.getDepth(forwardCount) + (backward == null ? 0 : backward.getDepth(backwardCount))
-                : (outcome == Outcome.START_EXHAUSTED ? forward : requireNonNull(backward)).getSize();
+                : cutSize;
+    }
+
+    private void endExhausted(Outcome newOutcome, Exploration side) {
+        side.saveIsland();
+        outcome = newOutcome;
+        cutSize = side.getSize();
+    }
+
+    /** Ends the search if an island and all that it reaches have one end of the path, but not the other. */
+    private void searchAroundIsland() {
+        IslandCache.Island island = graph.workspace.islands.findIsland(atom);
+        if (island != null && nextIslandCount < island.getMinVisitCount()) {
+            nextIslandCount = island.getMinVisitCount();
+            return;
+        }
+        nextIslandCount = Long.MAX_VALUE;
+        cutSize = island == null ? 0 : island.findCutSize(graph, atom);
+        if (island != null && cutSize > 0) {
+            outcome = island.containsNode(atom.start()) ? Outcome.START_EXHAUSTED : Outcome.TARGET_EXHAUSTED;
+        }
     }
 
     /** Examines the nodes that either side has reached since the last call, also for other atoms. */
@@ -109,12 +136,8 @@ public final class PathSearch {
         }
         Exploration other = backward;
         if (other == null) {
-            for (; forwardCount < forward.getSize(); forwardCount++) {
-                if (graph.isTarget(atom, forward.getNode(forwardCount))) {
-                    return endAt(forwardCount, 0);
-                }
-            }
-            return false;
+            forwardCount = forward.findTarget(atom, forwardCount);
+            return forwardCount < forward.getSize() && endAt(forwardCount, 0);
         }
         for (; forwardCount < forward.getSize(); forwardCount++) {
             int node = forward.getNode(forwardCount);

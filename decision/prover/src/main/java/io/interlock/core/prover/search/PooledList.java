@@ -30,10 +30,16 @@ final class PooledList {
     }
 
     void addWord(long word) {
+        addWordIf(word, 1);
+    }
+
+    /** Adds {@code word} if {@code condition} is 1 and not 0, without a branch on that. */
+    void addWordIf(long word, int condition) {
         if (size == words.length) {
             growArray();
         }
-        words[size++] = word;
+        words[size] = word;
+        size += condition;
     }
 
     int popInt() {

@@ -19,9 +19,9 @@ final class RegionSearch {
     private final SearchGraph certain;
     private final SearchGraph possible;
     private final Adjacency adjacency;
+    private final Barrier barrier;
     private final Atom barrierAtom;
     private final int[] barrierNodes;
-    private final List<Atom> partialAtoms;
 
     /** The parts of the barrier that have blocked a component. */
     private final IntSet usedNodes = new IntArraySet();
@@ -48,7 +48,7 @@ final class RegionSearch {
         adjacency = certain.adjacency;
         barrierAtom = new Atom(certain.frame, IdIndex.ABSENT, barrier.features(), IdIndex.ABSENT, null);
         barrierNodes = barrier.nodes().toIntArray();
-        partialAtoms = barrier.partialAtoms();
+        this.barrier = barrier;
         ArrayPool pool = certain.workspace.pool;
         reachedNodes = new NodeSet(pool);
         blockedNodes = new NodeSet(pool);
@@ -64,7 +64,12 @@ final class RegionSearch {
         return new Barrier(
                 usedFeatures | (barrierAtom.features() & keptFeatures),
                 usedNodes,
-                usesPartialAtoms ? partialAtoms : List.of());
+                usesPartialAtoms ? barrier.partialAtoms() : List.of());
+    }
+
+    /** For a search with one start, returns whether it has these arguments. */
+    boolean hasOrigin(int start, Barrier other) {
+        return seeds.getInt(0) == start && barrier.features() == other.features() && barrier.equals(other);
     }
 
     long getVisitCount() {
@@ -126,7 +131,7 @@ final class RegionSearch {
             usedFeatures = barrierAtom.features();
             return false;
         }
-        if (certain.worlds.isAnyTarget(certain.frame, node, partialAtoms)) {
+        if (certain.worlds.isAnyTarget(certain.frame, node, barrier.partialAtoms())) {
             usesPartialAtoms = true;
             return false;
         }
@@ -137,14 +142,14 @@ final class RegionSearch {
             int neighbor = adjacency.getTarget(edge);
             if (certain.isConducting(edge)) {
                 if (reachedNodes.addNode(neighbor)) {
-                    if (preferredIndex == IdIndex.ABSENT && isGuided && adjacency.isSourceward(edge)) {
+                    if (preferredIndex == IdIndex.ABSENT && isGuided && adjacency.getSourcewardBit(edge) != 0) {
                         preferredIndex = nodes.getSize();
                     }
                     nodes.addWord(neighbor);
                 } else if (blockedNodes.containsNode(neighbor)) {
                     return false;
                 }
-            } else if (possible.isConducting(edge)) {
+            } else if (possible.isConducting(edge) && !reachedNodes.containsNode(neighbor)) {
                 seeds.addWord(neighbor);
             }
         }

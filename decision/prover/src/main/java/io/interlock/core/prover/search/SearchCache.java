@@ -6,19 +6,28 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.WorldSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The graphs and searches of one set of worlds, which all formulas and cases of a check share. */
 final class SearchCache {
     final WorldSet worlds;
     final Workspace workspace;
 
-    private final Map<Frame, SearchGraph> certainGraphs = new HashMap<>();
-    private final Map<Frame, SearchGraph> possibleGraphs = new HashMap<>();
-    private final Map<RegionKey, RegionSearch> regions = new HashMap<>();
+    private final Map<Frame, FrameSearches> searchesByFrame = new HashMap<>();
 
-    private record RegionKey(Frame frame, int start, Barrier barrier) {}
+    private static final class FrameSearches {
+        @Nullable
+        SearchGraph certain;
+
+        @Nullable
+        SearchGraph possible;
+
+        final List<RegionSearch> regions = new ArrayList<>();
+    }
 
     SearchCache(WorldSet worlds, Workspace workspace) {
         this.worlds = worlds;
@@ -31,13 +40,20 @@ final class SearchCache {
     }
 
     SearchGraph getGraph(Frame frame, Truth bound) {
-        Map<Frame, SearchGraph> graphs = bound == Truth.TRUE ? certainGraphs : possibleGraphs;
-        SearchGraph graph = graphs.get(frame);
-        if (graph == null) {
-            graph = new SearchGraph(workspace, worlds, frame, bound);
-            graphs.put(frame, graph);
+        FrameSearches searches = getSearches(frame);
+
+        if (bound == Truth.TRUE) {
+            searches.certain =
+                    searches.certain == null ? new SearchGraph(workspace, worlds, frame, bound) : searches.certain;
+            return searches.certain;
         }
-        return graph;
+        searches.possible =
+                searches.possible == null ? new SearchGraph(workspace, worlds, frame, bound) : searches.possible;
+        return searches.possible;
+    }
+
+    private FrameSearches getSearches(Frame frame) {
+        return searchesByFrame.computeIfAbsent(frame, unused -> new FrameSearches());
     }
 
     PathSearch startSearch(Atom atom, Truth bound) {
@@ -45,8 +61,14 @@ final class SearchCache {
     }
 
     RegionSearch getRegion(Frame frame, int start, Barrier barrier) {
-        return regions.computeIfAbsent(
-                new RegionKey(frame, start, barrier), unused -> createRegion(frame, IntList.of(start), barrier));
+        List<RegionSearch> regions = getSearches(frame).regions;
+        for (RegionSearch region : regions) {
+            if (region.hasOrigin(start, barrier)) {
+                return region;
+            }
+        }
+        regions.add(createRegion(frame, IntList.of(start), barrier));
+        return regions.getLast();
     }
 
     RegionSearch createRegion(Frame frame, IntList starts, Barrier barrier) {

@@ -145,15 +145,22 @@ public final class SearchGraph {
     }
 
     boolean isConducting(int edge) {
-        int kindBit = 1 << adjacency.getKindOrdinal(edge);
-        if ((switchedKinds & kindBit) == 0) {
-            return (conductingKinds & kindBit) != 0;
-        }
-        int point = adjacency.getElement(edge);
-        int statusBit = 1 << state.getStatus(point);
-        return ((knownStatuses & statusBit) != 0 && (overriddenPoints & (1L << point)) == 0)
-                ? (conductingStatuses & statusBit) != 0
-                : evaluateSwitch(point, statusBit);
+        return getConductingBit(edge) != 0;
+    }
+
+    /** Returns 1 if {@code edge} conducts, and else 0. */
+    int getConductingBit(int edge) {
+        int kind = adjacency.getKindOrdinal(edge);
+        return ((switchedKinds >>> kind) & 1) == 0
+                ? (conductingKinds >>> kind) & 1
+                : getClosedBit(adjacency.getElement(edge));
+    }
+
+    private int getClosedBit(int point) {
+        int status = state.getStatus(point);
+        return ((knownStatuses >>> status) & ~(overriddenPoints >>> point) & 1) != 0
+                ? (conductingStatuses >>> status) & 1
+                : evaluateSwitch(point, 1 << status);
     }
 
     /** Most nodes can have none of the features, which costs less to see than their value. */
@@ -176,13 +183,13 @@ public final class SearchGraph {
         return state.getStatus(key) != 0 || key == worlds.getFacts().replacedKey();
     }
 
-    private boolean evaluateSwitch(int point, int statusBit) {
+    private int evaluateSwitch(int point, int statusBit) {
         boolean isClosed = worlds.getPointValue(frame, point).isAtLeast(bound);
         if ((overriddenPoints & (1L << point)) == 0) {
             knownStatuses |= statusBit & uniformStatuses;
             conductingStatuses |= isClosed ? statusBit : 0;
         }
-        return isClosed;
+        return isClosed ? 1 : 0;
     }
 
     private @Nullable Exploration findExploration(int key) {

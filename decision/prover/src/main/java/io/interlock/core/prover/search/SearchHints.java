@@ -1,14 +1,12 @@
 package io.interlock.core.prover.search;
 
 import io.interlock.core.InvalidInputException;
-import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.model.GridModel;
-import java.util.List;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,27 +29,27 @@ public final class SearchHints {
     /** Identifies a search across copies of the state. A formula has functions, and so no equality of its own. */
     record Key(int formulaHash, long checkVersion, int replacedKey, Facts.Substitution substitution) {
         static Key of(Formula formula, Facts facts) {
-            return new Key(hashFormula(formula), facts.checkVersion(), facts.replacedKey(), facts.substitution());
+            return new Key(
+                    hashFormula(formula instanceof Formula.Deferred deferred ? deferred.getFormula() : formula),
+                    facts.checkVersion(),
+                    facts.replacedKey(),
+                    facts.substitution());
         }
 
-        /** Uses no identity hash of an enum, which differs between runs of a simulation. */
+        /** Builds no deferred operand. Uses no identity hash, which differs between runs of a simulation. */
         private static int hashFormula(Formula formula) {
-            return switch (formula) {
-                case Formula.Literal(Atom atom, boolean isPositive) ->
-                    Objects.hash(
-                            atom,
-                            atom.frame().view().ordinal(),
-                            atom.frame().mode().ordinal(),
-                            isPositive);
-                case Formula.Junction(boolean isAll, List<Formula> operands) ->
-                    Objects.hash(isAll, operands.stream().map(Key::hashFormula).toList());
-                case Formula.Quantifier quantifier ->
-                    Objects.hash(
-                            quantifier.isAll(),
-                            quantifier.domain().start(),
-                            quantifier.domain().feature());
-                case Formula.Deferred deferred -> hashFormula(deferred.getFormula());
-            };
+            if (formula instanceof Formula.Junction junction) {
+                int hash = junction.isAll() ? 1 : 2;
+                for (int index = 0; index < junction.operands().size(); index++) {
+                    hash = HashCommon.mix(hash + hashFormula(junction.operands().get(index)));
+                }
+                return hash;
+            }
+            return formula instanceof Formula.Literal
+                    ? formula.hashCode()
+                    : formula instanceof Formula.Quantifier quantifier
+                            ? quantifier.domain().hashCode()
+                            : 0;
         }
     }
 

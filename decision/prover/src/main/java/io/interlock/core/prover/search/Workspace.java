@@ -13,6 +13,7 @@ public final class Workspace {
     private static final int VISITS_PER_CHARGE = 4 * VISITS_PER_STEP;
 
     final ArrayPool pool = new ArrayPool();
+    final IslandCache islands = new IslandCache();
 
     private final Traversal traversal;
     private final EarthIndex earthIndex;
