@@ -63,7 +63,7 @@ final class JvmOptions {
             -XX:MinHeapFreeRatio=0
             -XX:MaxHeapFreeRatio=100
             -XX:-G1UseAdaptiveIHOP
-            -XX:InitiatingHeapOccupancyPercent=55
+            -XX:InitiatingHeapOccupancyPercent=50
             -XX:+UnlockExperimentalVMOptions
             -XX:G1ExpandByPercentOfAvailable=0
             """;
@@ -80,6 +80,9 @@ final class JvmOptions {
     /** A model survives while it is compiled, so a pause copies most of a young generation that the model can fill. */
     private static final int LARGE_MODEL_YOUNG_GENERATION_MB = 64;
 
+    /** Holds the models of successive updates. Without it, the heap grows in pauses that exceed the leader timeout. */
+    private static final int MAX_HEAP_RESERVE_MB = 128;
+
     private static final int MAX_SMALL_PROCESS_STATIONS = 10;
 
     private JvmOptions() {}
@@ -90,8 +93,10 @@ final class JvmOptions {
     }
 
     static void writeForReplica(Path configurationFile, Deployment deployment, ModelDefinition model) {
-        int heapMb = computeTargetHeapMb(model);
-        int youngGenerationMb = ClusterInitializer.isLargeModel(model) ? LARGE_MODEL_YOUNG_GENERATION_MB : heapMb / 3;
+        int targetHeapMb = computeTargetHeapMb(model);
+        int heapMb = targetHeapMb + Math.min(model.switches().size() / 300, MAX_HEAP_RESERVE_MB);
+        int youngGenerationMb =
+                ClusterInitializer.isLargeModel(model) ? LARGE_MODEL_YOUNG_GENERATION_MB : targetHeapMb / 4;
         writeOptions(
                 configurationFile,
                 COLLECTOR_OPTIONS
