@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A JDK ahead-of-time cache (JEP 483 and 515) with the linked classes and method profiles of all services. It is only
+ * A JDK ahead-of-time cache (JEP 483) with the linked classes of all services. It is only
  * valid for the JDK and the jars that created it, and nothing but speed depends on it. See journal/aot-cache.md.
  */
 public record AotCache(Path file) {
@@ -36,12 +36,16 @@ public record AotCache(Path file) {
     private static final long BACKGROUND_DELAY_SECONDS = 15;
     private static final long STEP_TIMEOUT_MINUTES = 20;
 
-    /** Cached adapters are machine code, which would fail if the machine is moved to another processor model. */
+    /**
+     * Cached adapters are machine code, which would fail if the machine is moved to another processor model. Cached
+     * method profiles queue thousands of compilations at the start, and the JVM scans that queue for each of them.
+     */
     private static final List<String> CREATION_OPTIONS = List.of(
             "-XX:+UseG1GC",
             "-Xmx512m",
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:-AOTAdapterCaching",
+            "-XX:-AOTRecordTraining",
             ChildProcess.SUPERVISED_OPTION);
 
     /** Returns the cache that the launcher has chosen for this process. Its file may not exist yet. */
