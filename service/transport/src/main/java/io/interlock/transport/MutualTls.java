@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /** TLS in which both ends present a certificate of the cluster's authority that names their {@link Identity}. */
 final class MutualTls {
@@ -29,6 +30,10 @@ final class MutualTls {
     private static final Executor HANDSHAKE_EXECUTOR = Executors.newFixedThreadPool(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
             new DefaultThreadFactory("tls-handshake", true));
+
+    /** A gateway needs its replicas before any station, so their handshakes do not queue behind those of stations. */
+    private static final Executor REPLICA_HANDSHAKE_EXECUTOR =
+            Executors.newFixedThreadPool(2, new DefaultThreadFactory("tls-replica-handshake", true));
 
     /** The suites of TLS 1.3, and those of TLS 1.2 with forward secrecy and authenticated encryption. */
     private static final List<String> CIPHER_SUITES = List.of(
@@ -75,8 +80,11 @@ final class MutualTls {
                 .build();
     }
 
-    SslHandler createHandler(ByteBufAllocator allocator, boolean isClient) {
-        SslHandler handler = (isClient ? clientContext : serverContext).newHandler(allocator, HANDSHAKE_EXECUTOR);
+    /** {@code expectedPeer} is null for an accepted connection. */
+    SslHandler createHandler(ByteBufAllocator allocator, @Nullable Identity expectedPeer) {
+        boolean dialsReplica = expectedPeer != null && expectedPeer.role() == Identity.Role.REPLICA;
+        SslHandler handler = (expectedPeer == null ? serverContext : clientContext)
+                .newHandler(allocator, dialsReplica ? REPLICA_HANDSHAKE_EXECUTOR : HANDSHAKE_EXECUTOR);
         handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
         return handler;
     }

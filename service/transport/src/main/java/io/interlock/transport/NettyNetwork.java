@@ -169,7 +169,7 @@ public final class NettyNetwork implements Network {
                 config.setOption(SocketTransport.SELECTED.keepAliveIdleOption(), KEEPALIVE_INTERVAL_SECONDS);
                 config.setOption(SocketTransport.SELECTED.keepAliveIntervalOption(), KEEPALIVE_INTERVAL_SECONDS);
                 if (tls != null) {
-                    channel.pipeline().addLast(tls.createHandler(channel.alloc(), expectedPeer != null));
+                    channel.pipeline().addLast(tls.createHandler(channel.alloc(), expectedPeer));
                 }
                 channel.pipeline().addLast(new FrameDecoder(framing), connection);
             }
