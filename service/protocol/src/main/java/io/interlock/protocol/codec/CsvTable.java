@@ -11,7 +11,9 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -28,13 +30,16 @@ public record CsvTable(List<String> columns, List<Row> rows) {
     private static final String SEPARATORS = ",;\t|";
     private static final int MAX_TITLE_ROWS = 50;
     private static final Pattern NON_ALPHANUMERIC = Pattern.compile("[^\\p{L}\\p{N}]");
+    /** The normalized form of each column name that was passed to {@link Row#get}. */
+    private static final Map<String, String> NORMALIZED_NAMES = new ConcurrentHashMap<>();
+
     private static final Pattern PADDING = Pattern.compile("^[\\h\\v]++|(?<![\\h\\v])[\\h\\v]++$");
 
     /** One data row. {@code lineNumber} is the line of the file on which it ends, from 1. */
     public record Row(long lineNumber, List<String> columns, List<String> cells) {
         /** Returns the trimmed cell, or an empty string if the table or this row has no such column. */
         public String get(String column) {
-            int index = columns.indexOf(normalizeName(column));
+            int index = columns.indexOf(NORMALIZED_NAMES.computeIfAbsent(column, CsvTable::normalizeName));
             return index >= 0 && index < cells.size() ? cells.get(index) : "";
         }
 
@@ -128,9 +133,8 @@ public record CsvTable(List<String> columns, List<Row> rows) {
             }
             List<Row> rows = new ArrayList<>();
             while (records.hasNext()) {
-                List<String> cells = records.next().stream()
-                        .map(cell -> PADDING.matcher(cell).replaceAll(""))
-                        .toList();
+                List<String> cells =
+                        records.next().stream().map(CsvTable::trimCell).toList();
                 Row row = new Row(parser.getCurrentLineNumber(), columns, cells);
                 if (!cells.stream().skip(columns.size()).allMatch(String::isEmpty)) {
                     throw row.createError(
@@ -142,6 +146,13 @@ public record CsvTable(List<String> columns, List<Row> rows) {
             }
             return new CsvTable(columns, List.copyOf(rows));
         }
+    }
+
+    private static String trimCell(String cell) {
+        boolean isTrimmed = cell.isEmpty()
+                || (Character.isLetterOrDigit(cell.charAt(0))
+                        && Character.isLetterOrDigit(cell.charAt(cell.length() - 1)));
+        return isTrimmed ? cell : PADDING.matcher(cell).replaceAll("");
     }
 
     private static List<String> normalizeNames(CSVRecord record) {
