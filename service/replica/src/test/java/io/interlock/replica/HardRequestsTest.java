@@ -209,6 +209,21 @@ class HardRequestsTest {
         assertThat(leader.getCount("interlock.offloaded.requests")).isEqualTo(3);
     }
 
+    @Test
+    void decidesAnOffloadedRequestThatNoWorkerStarts() {
+        leader.setDecisionDurationMs(10);
+        IntStream.range(0, 11).forEach(index -> group.awaitResult(submitEasyRequest("slow" + index)));
+        leader.setDecisionDurationMs(0);
+
+        CompletableFuture<Resource> easy = submitEasyRequest("easy");
+        advanceTime(40);
+
+        assertThat(leader.getCount("interlock.offloaded.requests")).isOne();
+        assertThat(easy.resultNow()).isInstanceOf(Decision.class);
+        drainWorker();
+        assertThat(appends).map(Append::requestId).endsWith("easy").doesNotHaveDuplicates();
+    }
+
     private CompletableFuture<Resource> startSearch() {
         CompletableFuture<Resource> call = submitEarth(follower, "key", "crew");
         group.waitUntil("a hard request", () -> countHardRequests() == 1);

@@ -10,6 +10,7 @@ import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.Submission;
+import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.Position;
@@ -17,6 +18,8 @@ import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 import io.interlock.protocol.codec.BinaryCodec;
+import io.interlock.protocol.codec.MessageCodec;
+import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
 import io.interlock.protocol.gateway.ReplicaToGateway;
@@ -32,6 +35,7 @@ import io.interlock.transport.simulation.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -189,6 +193,39 @@ class OverloadTest {
                 .allMatch(batchCount -> batchCount <= 35);
     }
 
+    @Test
+    void leavesRequestsAThirdOfTheStateThreadWhileGatewaysCatchUp() {
+        List<FloodingGateway> gateways = IntStream.range(0, 20)
+                .mapToObj(index -> new FloodingGateway("g" + index))
+                .toList();
+        leader.setDecisionDurationMs(1);
+        gateways.forEach(gateway -> gateway.sendBatches(100));
+        group.waitUntil(
+                "a backlog of each gateway",
+                () -> gateways.stream().allMatch(gateway -> gateway.committedBatchCount > 0));
+
+        assertThat(awaitFailures(submitCommands(leader, "alice", Action.CLOSE, 70)))
+                .isEmpty();
+    }
+
+    @Test
+    void answersAShedSelectOfTheScadaOnceTheBacklogHasEnded() {
+        FloodingGateway gateway = new FloodingGateway();
+        setDiskLatencyMs(20);
+        List<CompletableFuture<Resource>> calls = new ArrayList<>(submitCommands(leader, "alice", Action.CLOSE, 900));
+        gateway.connection.send(MessageCodec.encodeMessage(
+                new GatewayToReplica.ProxyRequest(
+                        "alice", new Request.ProxyCommand("select", "Q0", Action.CLOSE, false, false, null, 1, 2_000)),
+                FormatLevel.NEWEST));
+        world.runFor(MILLISECONDS.toNanos(2));
+        calls.addAll(submitCommands(leader, "alice", Action.CLOSE, 100));
+        leader.setDecisionDurationMs(1);
+
+        int shedCallCount = awaitFailures(calls).size();
+        assertThat(leader.getCount("interlock.shed.requests")).isEqualTo(shedCallCount + 1);
+        group.waitUntil("the result of the select", () -> gateway.proxyResultCount == 1);
+    }
+
     private long getIdleTimeNs() {
         return appends.getLast().idleTimeNs() - appends.getFirst().idleTimeNs();
     }
@@ -220,10 +257,15 @@ class OverloadTest {
         private Connection connection;
         private ReplicaToGateway.LeaderHeartbeat heartbeat;
         private int committedBatchCount;
+        private int proxyResultCount;
 
         FloodingGateway() {
-            SimulatedProcess process = world.startProcess("g1");
-            process.createNetwork(new Identity(Identity.Role.GATEWAY, "g1"))
+            this("g1");
+        }
+
+        FloodingGateway(String gatewayId) {
+            SimulatedProcess process = world.startProcess(gatewayId);
+            process.createNetwork(new Identity(Identity.Role.GATEWAY, gatewayId))
                     .connect(
                             process,
                             leader.getGatewayAddress(),
@@ -251,6 +293,7 @@ class OverloadTest {
             switch (BinaryCodec.decode(payload, ReplicaToGateway.class)) {
                 case ReplicaToGateway.LeaderHeartbeat message -> heartbeat = message;
                 case ReplicaToGateway.BatchCommitted message -> committedBatchCount++;
+                case ReplicaToGateway.ProxyResult message -> proxyResultCount++;
                 default -> {}
             }
         }

@@ -1,5 +1,7 @@
 package io.interlock.replica.field;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.interlock.core.api.Decision;
 import io.interlock.core.api.Event;
 import io.interlock.core.api.Outcome;
@@ -12,6 +14,7 @@ import io.interlock.core.state.InterlockState;
 import io.interlock.core.state.table.ProxyTable;
 import io.interlock.protocol.gateway.GatewayToReplica;
 import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.replica.ServiceException;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.peer.OperationResult;
 import io.interlock.replica.sequencer.Sequencer;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProxyRequests {
     private static final int MAX_OPEN_REQUESTS = 65_536;
+    private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(50);
 
     private final ReplicaContext context;
     private final Sequencer sequencer;
@@ -61,13 +65,31 @@ final class ProxyRequests {
         this.sequencer = sequencer;
     }
 
-    /** A request that is shed gets no result, so the gateway's timeout ends it. */
     void submitRequest(GatewaySession session, GatewayToReplica.ProxyRequest message) {
         if (requestsById.size() < MAX_OPEN_REQUESTS) {
             OpenRequest request =
                     requestsById.computeIfAbsent(message.command().requestId(), id -> new OpenRequest(id, session));
-            submitToSequencer(message.user(), message.command(), result -> handleResult(request, result));
+            submitUntilAnswered(request, message);
         }
+    }
+
+    /** A SCADA does not retry, so a request that is shed is submitted again, until its gateway releases it. */
+    private void submitUntilAnswered(OpenRequest request, GatewayToReplica.ProxyRequest message) {
+        submitToSequencer(message.user(), message.command(), result -> {
+            if (result instanceof OperationResult.Failed failed && failed.kind() == ServiceException.Kind.OVERLOADED) {
+                context.getLoop().schedule(RETRY_DELAY_NS, () -> {
+                    if (isOpen(request)) {
+                        submitUntilAnswered(request, message);
+                    }
+                });
+            } else {
+                handleResult(request, result);
+            }
+        });
+    }
+
+    private boolean isOpen(OpenRequest request) {
+        return request.equals(requestsById.get(request.requestId));
     }
 
     void releaseRequest(String requestId) {
@@ -115,7 +137,7 @@ final class ProxyRequests {
     }
 
     private void handleResult(OpenRequest request, OperationResult result) {
-        if (!request.equals(requestsById.get(request.requestId))) {
+        if (!isOpen(request)) {
             releaseIfClosed(request.requestId);
         } else if (result instanceof OperationResult.Rejected rejected) {
             request.sendResult(null, rejected.rejection().message());
@@ -134,7 +156,7 @@ final class ProxyRequests {
     }
 
     private void reportDecision(OpenRequest request, Decision decision, @Nullable Permit permit) {
-        if (!request.equals(requestsById.get(request.requestId))) {
+        if (!isOpen(request)) {
             return;
         }
         if (permit != null) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -36,6 +37,8 @@ final class HardRequests {
     /** Also for a request that has waited long for its first attempt. */
     private static final long MIN_SEARCH_TIME_MS = 30;
 
+    /** Workers that apply a backlog of telemetry start no search, and most offloaded requests need none. */
+    private static final long MAX_OFFLOAD_WAIT_MS = 20;
     /** A search is repeated if the state has changed under its results. */
     private static final int MAX_SEARCH_COUNT = 4;
 
@@ -54,14 +57,16 @@ final class HardRequests {
     /** The workers add to it, so that a pass of the state thread finds their results at once. */
     private final Queue<Search> endedSearches = new ConcurrentLinkedQueue<>();
 
-    private final Queue<Search> expiredSearches = new ArrayDeque<>();
+    private final Queue<Runnable> dueAttempts = new ArrayDeque<>();
 
     private static final class Search {
         final QueuedRequest request;
         final List<QueuedRequest> repetitions = new ArrayList<>();
         final SearchHints hints = new SearchHints();
         Cancellable timeout = () -> {};
+        Cancellable startTimeout = () -> {};
         int searchCount;
+        volatile boolean hasStarted;
 
         Search(QueuedRequest request) {
             this.request = request;
@@ -113,22 +118,37 @@ final class HardRequests {
         Search search = new Search(request);
         searchBySubmission.put(request.submission(), search);
         long remainingMs = Math.max(MIN_SEARCH_TIME_MS, request.arrivalLogTimeMs() + MAX_SEARCH_TIME_MS - logTimeMs);
-        search.timeout = context.getLoop().schedule(MILLISECONDS.toNanos(remainingMs), () -> {
-            expiredSearches.add(search);
-            passScheduler.run();
-        });
+        search.timeout = scheduleAttempt(remainingMs, () -> makeAttempt(search, true));
         queueSearch(search);
     }
 
+    /** As {@link #addRequest}, without a first attempt. The state thread makes one if no worker starts soon. */
+    void offloadRequest(QueuedRequest request, long logTimeMs) {
+        addRequest(request, logTimeMs);
+        Search search = Objects.requireNonNull(searchBySubmission.get(request.submission()));
+        search.startTimeout = scheduleAttempt(MAX_OFFLOAD_WAIT_MS, () -> {
+            if (!search.hasStarted && !search.hints.isClosed()) {
+                tryAnswering(search, false);
+            }
+        });
+    }
+
+    private Cancellable scheduleAttempt(long delayMs, Runnable attempt) {
+        return context.getLoop().schedule(MILLISECONDS.toNanos(delayMs), () -> {
+            dueAttempts.add(attempt);
+            passScheduler.run();
+        });
+    }
+
     boolean hasPendingAttempt() {
-        return !endedSearches.isEmpty() || !expiredSearches.isEmpty();
+        return !endedSearches.isEmpty() || !dueAttempts.isEmpty();
     }
 
     /** Makes the attempt for one search that has ended or reached its timeout. Requires {@link #hasPendingAttempt}. */
     void makeNextAttempt() {
         Search ended = endedSearches.poll();
         if (ended == null) {
-            makeAttempt(expiredSearches.remove(), true);
+            dueAttempts.remove().run();
         } else {
             makeAttempt(ended, ended.searchCount == MAX_SEARCH_COUNT);
         }
@@ -173,23 +193,27 @@ final class HardRequests {
     }
 
     private void makeAttempt(Search search, boolean isLast) {
-        if (search.hints.isClosed()) {
-            return;
-        }
-        if (decider.test(search.request, SearchAttempt.withHints(search.hints, isLast))) {
-            endSearch(search);
-            searchBySubmission.remove(search.request.submission());
-            search.repetitions.forEach(repetitionHandler);
-        } else {
+        if (!search.hints.isClosed() && !tryAnswering(search, isLast)) {
             context.metrics().repeatedSearches().increment();
             // Until then, the workers lack the entry that has outdated the hints.
             pipeline.runAfterCommit(() -> queueSearch(search));
         }
     }
 
+    private boolean tryAnswering(Search search, boolean isLast) {
+        boolean isAnswered = decider.test(search.request, SearchAttempt.withHints(search.hints, isLast));
+        if (isAnswered) {
+            endSearch(search);
+            searchBySubmission.remove(search.request.submission());
+            search.repetitions.forEach(repetitionHandler);
+        }
+        return isAnswered;
+    }
+
     private void endSearch(Search search) {
         search.hints.close();
         search.timeout.cancel();
+        search.startTimeout.cancel();
         queue.removeWaitingSearch(search);
     }
 }

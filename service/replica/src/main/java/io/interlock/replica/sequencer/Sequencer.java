@@ -46,7 +46,9 @@ public final class Sequencer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Sequencer.class);
     private static final long SLOW_DECISION_MS = 50;
     private static final int MAX_REQUESTS_PER_PASS = 32;
-    private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(1);
+    private static final long PASS_DURATION_NS = MILLISECONDS.toNanos(1);
+    /** A pass may take half as long as the telemetry before it, so that requests advance while gateways catch up. */
+    private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(20);
 
     /** Holds what three replicas admit of one user. */
     private static final int QUEUE_CAPACITY_FACTOR = 3;
@@ -61,6 +63,7 @@ public final class Sequencer {
     private final QueueDelayLimit delayLimit = new QueueDelayLimit();
 
     private BiConsumer<Request, Runnable> urgentRequestGate = (request, admission) -> admission.run();
+    private long telemetryNsSincePass;
     private boolean isPassScheduled;
 
     private boolean isClosed;
@@ -134,6 +137,7 @@ public final class Sequencer {
     /** Decides {@code batch} at once, and calls {@code onCommit} when everything in it is committed. */
     public TelemetryResult submitTelemetry(TelemetryBatch batch, Runnable onCommit) {
         schedulePass();
+        long startNs = context.getLoop().getMonotonicTimeNs();
         Decider decider = speculative.advanceTime();
         TelemetryResult result;
         try {
@@ -143,6 +147,7 @@ public final class Sequencer {
             throw e;
         }
         pipeline.runAfterCommit(onCommit);
+        telemetryNsSincePass += context.getLoop().getMonotonicTimeNs() - startNs;
         return result;
     }
 
@@ -223,10 +228,12 @@ public final class Sequencer {
         }
         shedDelayedRequests();
         long startNs = context.getLoop().getMonotonicTimeNs();
+        long durationNs = Math.clamp(telemetryNsSincePass / 2, PASS_DURATION_NS, MAX_PASS_DURATION_NS);
+        telemetryNsSincePass = 0;
         for (int count = 0;
                 count < MAX_REQUESTS_PER_PASS
                         && canDecideRequest()
-                        && context.getLoop().getMonotonicTimeNs() - startNs < MAX_PASS_DURATION_NS;
+                        && context.getLoop().getMonotonicTimeNs() - startNs < durationNs;
                 count++) {
             if (hardRequests.hasPendingAttempt()) {
                 hardRequests.makeNextAttempt();
@@ -235,7 +242,7 @@ public final class Sequencer {
             }
         }
         pipeline.appendOpenBatch();
-        if (context.getLoop().getMonotonicTimeNs() - startNs >= MAX_PASS_DURATION_NS) {
+        if (context.getLoop().getMonotonicTimeNs() - startNs >= durationNs) {
             // Unlike a queued task, a timer runs only after the loop has read the gateways' sockets again.
             isPassScheduled = true;
             context.getLoop().schedule(0, this::runPass);
@@ -269,7 +276,7 @@ public final class Sequencer {
                         request.submission().request(), context.getLoop().getMonotonicTimeNs())
                 && hardRequests.hasSpareCapacity(request.priority())) {
             context.metrics().offloadedRequests().increment();
-            hardRequests.addRequest(request, nowMs);
+            hardRequests.offloadRequest(request, nowMs);
         } else if (!decideRequest(request, SearchAttempt.FIRST)) {
             context.metrics().hardRequests().increment();
             if (hardRequests.isFull() && !request.priority().isUrgent()) {
