@@ -39,24 +39,16 @@ record ClaimChecker(Prover prover, Traversal traversal) {
         for (int attempt = 0; attempt == 0 || (attempt == 1 && prover.offersRetry()); attempt++) {
             List<Step> proof = prover.findProof(claim);
             Facts facts = recordsReads ? claim.facts().withRecorder(traversal.resetRecorder()) : claim.facts();
-            if (checkProof(claim, facts, proof)) {
+            WorldSet worlds = new WorldSet(facts);
+            Step first = proof.isEmpty() ? null : proof.getFirst();
+            if (first instanceof Step.Selection selection && claim.kind().allowsSelection(selection)) {
+                worlds = WorldSet.ofSelection(facts, selection);
+                proof = proof.subList(1, proof.size());
+            }
+            if (ProofChecker.checkProof(claim.formula(), worlds, proof, traversal, prover.getCheckStepLimit())) {
                 return facts;
             }
         }
         return null;
-    }
-
-    private boolean checkProof(Claim claim, Facts facts, List<Step> proof) {
-        Step.Selection selection = !proof.isEmpty()
-                        && proof.getFirst() instanceof Step.Selection first
-                        && claim.kind().allowsSelection(first)
-                ? first
-                : null;
-        return ProofChecker.checkProof(
-                claim.formula(),
-                WorldSet.ofSelection(facts, selection),
-                selection == null ? proof : proof.subList(1, proof.size()),
-                traversal,
-                prover.getCheckStepLimit());
     }
 }

@@ -30,11 +30,10 @@ public record Frame(View view, Mode mode, @Nullable FixedPosition positions) {
 
     @Override
     public int hashCode() {
-        int hash = view.ordinal() * 8 + mode.ordinal();
-        for (FixedPosition position = positions; position != null; position = position.next) {
-            hash = hash * 31 + position.device;
-        }
-        return hash;
+        return (positions == null ? 0 : positions.device + 31 * (positions.next == null ? 0 : positions.next.device))
+                        * 61
+                + view.ordinal() * 8
+                + mode.ordinal();
     }
 
     public Frame withView(View newView) {

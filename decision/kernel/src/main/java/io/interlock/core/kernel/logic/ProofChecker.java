@@ -1,6 +1,7 @@
 package io.interlock.core.kernel.logic;
 
 import static io.interlock.core.kernel.network.Feature.TRAVELING_DISCONNECTOR;
+import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.kernel.logic.Formula.Junction;
@@ -11,13 +12,13 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a proof that no world satisfies a formula. It trusts nothing in the proof. */
@@ -69,18 +70,18 @@ public final class ProofChecker {
                 case Step.Instances(Domain domain, IntList nodes) ->
                     instances.putIfAbsent(domain, domain.listElementsAt(nodes, worlds.getFacts()));
                 case Step.DisjunctionSplit(IntList operandIndices) -> {
-                    return checkCases(splitFormula(formula, operandIndices, 0), worlds, falseLiterals, depth);
+                    return checkCases(worlds, falseLiterals, depth, splitFormula(formula, operandIndices, 0));
                 }
                 case Step.PointSplit(int point) -> {
-                    IntList points = IntList.of(point);
-                    return checkCase(formula, worlds.withValues(points, true), new HashSet<>(falseLiterals), depth + 1)
-                            && checkCase(
-                                    formula, worlds.withValues(points, false), new HashSet<>(falseLiterals), depth + 1);
+                    WorldSet active = worlds.withValues(IntList.of(point), true);
+                    WorldSet inactive = worlds.withValues(IntList.of(point), false);
+                    return checkCase(formula, active, new HashSet<>(falseLiterals), depth + 1)
+                            && checkCase(formula, inactive, new HashSet<>(falseLiterals), depth + 1);
                 }
                 case Step.AtomSplit(Atom atom) -> {
                     Formula absent = new Junction(true, formula, new Literal(atom, false));
                     Formula present = new Junction(true, formula, new Literal(atom, true));
-                    return checkCases(new Formula[] {absent, present}, worlds, falseLiterals, depth);
+                    return checkCases(worlds, falseLiterals, depth, absent, present);
                 }
                 case Step.Contradiction() -> {
                     return isFalse(formula, falseLiterals, Set.of())
@@ -101,7 +102,7 @@ public final class ProofChecker {
         return false;
     }
 
-    private boolean checkCases(Formula[] cases, WorldSet worlds, Set<Literal> falseLiterals, int depth) {
+    private boolean checkCases(WorldSet worlds, Set<Literal> falseLiterals, int depth, Formula... cases) {
         for (Formula formula : cases) {
             if (!checkCase(formula, worlds, falseLiterals, depth + 1)) {
                 return false;
@@ -134,23 +135,14 @@ public final class ProofChecker {
             WorldSet worlds, Collection<Literal> assumptions, Step.Cut cut, Traversal traversal, long stepLimit) {
         Atom atom = cut.atom();
         Barrier barrier = Barrier.deriveFrom(assumptions, atom, worlds);
-        if (cut.isFromTarget()) {
-            IntList targets = atom.isConnection()
-                    ? IntList.of(atom.target())
-                    : worlds.getFacts().listCarrierNodes(atom.features());
-            return targets != null
-                    && traversal.visitRegion(
-                            worlds, atom.frame(), targets, barrier, stepLimit, node -> node != atom.start());
-        }
+        IntList starts = (!cut.isFromTarget() || atom.isConnection())
+                ? IntList.of(cut.isFromTarget() ? atom.target() : atom.start())
+                : worlds.getFacts().listCarrierNodes(atom.features());
         // If no feature remains, the barrier includes the start, and no node is visited.
         Atom remainder = atom.withoutFeatures(barrier.features());
-        return traversal.visitRegion(
-                worlds,
-                atom.frame(),
-                IntList.of(atom.start()),
-                barrier,
-                stepLimit,
-                node -> !worlds.isTarget(remainder, node, Truth.UNCERTAIN));
+        IntPredicate isAllowed =
+                node -> cut.isFromTarget() ? node != atom.start() : !worlds.isTarget(remainder, node, Truth.UNCERTAIN);
+        return starts != null && traversal.visitRegion(worlds, atom.frame(), starts, barrier, stepLimit, isAllowed);
     }
 
     private boolean isFalse(Formula formula, Set<Literal> falseLiterals, Set<Literal> trueLiterals) {
@@ -201,8 +193,7 @@ public final class ProofChecker {
         }
         Formula[] parts = new Formula[operands.size()];
         for (int index = 0; index < parts.length; index++) {
-            List<Formula> padding = Collections.nCopies(index + 1, Formula.of(false));
-            parts[index] = replaceOperand(false, padding, index, operands.get(index));
+            parts[index] = replaceOperand(false, nCopies(index + 1, Formula.of(false)), index, operands.get(index));
         }
         return parts;
     }
@@ -227,10 +218,11 @@ public final class ProofChecker {
     private @Nullable Junction expandQuantifier(Quantifier quantifier) {
         IntList listed = domains.get(quantifier.domain());
         IntList elements = quantifier.isAll() ? instances.getOrDefault(quantifier.domain(), listed) : listed;
-        return elements == null
-                ? null
-                : new Junction(
-                        quantifier.isAll(),
-                        elements.intStream().mapToObj(quantifier::createBody).toList());
+        if (elements == null) {
+            return null;
+        }
+        Formula[] bodies = new Formula[elements.size()];
+        Arrays.setAll(bodies, index -> quantifier.createBody(elements.getInt(index)));
+        return new Junction(quantifier.isAll(), bodies);
     }
 }

@@ -21,6 +21,9 @@ public final class Traversal {
     /** Bounds the numbers, and makes clearing them negligible. */
     private static final int NUMBERS_PER_NODE = 16;
 
+    /** Replaces the parent of a node that the visitor has seen. */
+    private static final int VISITED = -2;
+
     private final Adjacency adjacency;
     private final WorkMeter meter;
     private final Support.Recorder sharedRecorder = new Support.Recorder();
@@ -95,7 +98,7 @@ public final class Traversal {
                 int node = queue[index];
                 int nodeReadCount = recorder.getReadCount();
                 isBlocked = barrierNodes.indexOf(node) >= 0
-                        || (barrier.features() != 0 && worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE))
+                        || worlds.hasFeature(frame, node, barrier.features(), Truth.TRUE)
                         || worlds.isAnyTarget(frame, node, barrier.partialAtoms())
                         || !expandNode(worlds, frame, index, componentIndex, (barrier.features() & SOURCE) != 0);
                 if (isBlocked) {
@@ -106,7 +109,7 @@ public final class Traversal {
                 }
             }
             for (int index = componentIndex; index < size && !isBlocked; index++) {
-                parentIndices[index] = IdIndex.ABSENT;
+                parentIndices[index] = VISITED;
                 if (!visitor.test(queue[index])) {
                     return false;
                 }
@@ -130,7 +133,7 @@ public final class Traversal {
 
     /** Adds to the support the edges from the first node of a blocked component to {@code end}. */
     private void readPathTo(WorldSet worlds, Frame frame, int end) {
-        for (int index = numbers[end] - firstNumber; parentIndices[index] != IdIndex.ABSENT; ) {
+        for (int index = numbers[end] - firstNumber; parentIndices[index] >= 0; ) {
             worlds.getEdgeValue(frame, parentEdges[index]);
             int parentIndex = parentIndices[index];
             parentIndices[index] = IdIndex.ABSENT;
@@ -147,7 +150,11 @@ public final class Traversal {
         for (int edge = adjacency.getFirstEdge(node), end = adjacency.getFirstEdge(node + 1); edge < end; edge++) {
             int neighbor = adjacency.getTarget(edge);
             int neighborIndex = numbers[neighbor] - firstNumber;
-            Truth value = neighborIndex >= componentIndex ? Truth.FALSE : worlds.getEdgeValue(frame, edge);
+            // The edges of a visited node have all been read from that end, and none of them was certain.
+            if (neighborIndex >= componentIndex || (neighborIndex >= 0 && parentIndices[neighborIndex] == VISITED)) {
+                continue;
+            }
+            Truth value = worlds.getEdgeValue(frame, edge);
             if (value == Truth.UNCERTAIN) {
                 seeds.add(neighbor);
             } else if (value == Truth.TRUE && neighborIndex >= 0) {

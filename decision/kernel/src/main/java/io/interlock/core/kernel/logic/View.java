@@ -5,6 +5,7 @@ import static io.interlock.core.kernel.logic.Truth.TRUE;
 import static io.interlock.core.kernel.logic.Truth.UNCERTAIN;
 
 import io.interlock.core.model.EdgeKind;
+import java.util.stream.IntStream;
 
 /** Selects the edges that a rule follows: each kind conducts always, never, or (UNCERTAIN) if its switch is closed. */
 public enum View {
@@ -27,16 +28,11 @@ public enum View {
     /** Two bits for each kind of edge. The bits of a greater value include those of a smaller one. */
     private final int codes;
 
-    View(Truth breakers, Truth isolators, Truth lines, Truth transformers, Truth externalNetworks) {
-        codes = encodeValue(EdgeKind.BREAKER, breakers)
-                | encodeValue(EdgeKind.ISOLATOR, isolators)
-                | encodeValue(EdgeKind.LINE, lines)
-                | encodeValue(EdgeKind.TRANSFORMER, transformers)
-                | encodeValue(EdgeKind.EXTERNAL, externalNetworks);
-    }
-
-    private static int encodeValue(EdgeKind kind, Truth value) {
-        return (value == TRUE ? 3 : value == UNCERTAIN ? 1 : 0) << (2 * kind.ordinal());
+    /** {@code values} are those of breakers, isolators, lines, transformers and external networks, as in {@link EdgeKind}. */
+    View(Truth... values) {
+        codes = IntStream.range(0, EdgeKind.values().length)
+                .map(kind -> ((1 << values[kind].ordinal()) - 1) << (2 * kind))
+                .sum();
     }
 
     public Truth getValue(int kindOrdinal) {

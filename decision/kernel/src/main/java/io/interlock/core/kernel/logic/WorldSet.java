@@ -69,9 +69,10 @@ public final class WorldSet {
 
     public Truth getPointValue(Frame frame, int point) {
         Truth fixedValue = frame.getFixedValue(point);
-        if (fixedValue != Truth.UNCERTAIN) {
-            return fixedValue;
-        }
+        return fixedValue != Truth.UNCERTAIN ? fixedValue : readValue(frame, point);
+    }
+
+    private Truth readValue(Frame frame, int point) {
         int status = selection == null
                 ? facts.getStatus(point, Mode.REQUIREMENTS[frame.mode().ordinal()])
                 : facts.getStatus(point);
@@ -118,9 +119,12 @@ public final class WorldSet {
 
     /** Returns whether "{@code node} has one of {@code features}" has at least the value {@code bound}. */
     public boolean hasFeature(Frame frame, int node, int features, Truth bound) {
-        if ((featureIndex.getFixedFeatures(node) & features) != 0) {
-            return true;
-        }
+        return (featureIndex.getFixedFeatures(node) & features) != 0
+                || (((featureIndex.getVariableFeatures(node) | (Feature.TAGS | UNHELD_LOAD)) & features) != 0
+                        && hasVariableFeature(frame, node, features, bound));
+    }
+
+    private boolean hasVariableFeature(Frame frame, int node, int features, Truth bound) {
         if ((featureIndex.getVariableFeatures(node) & features) != 0) {
             for (int index = 0; index < featureIndex.getPointCount(node); index++) {
                 if (givesFeature(frame, featureIndex.getPoint(node, index), features, bound)) {

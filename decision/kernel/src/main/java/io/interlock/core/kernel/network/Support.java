@@ -1,8 +1,9 @@
 package io.interlock.core.kernel.network;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntLists;
+import java.util.Arrays;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 
@@ -18,58 +19,65 @@ public final class Support {
     /** Keys are numbered by station, so a support has few blocks of this many keys. */
     public static final int BLOCK_SIZE = 16;
 
-    private final IntArrayList keys = new IntArrayList();
-    private final IntArrayList requirements = new IntArrayList();
+    private final int[] keys;
+    private final int[] requirements;
 
     /** Collects the reads of one check. */
     public static final class Recorder {
-        private final IntArrayList keys = new IntArrayList();
-        private final IntArrayList requirements = new IntArrayList();
+        private int[] keys = new int[BLOCK_SIZE];
+        private int[] requirements = new int[BLOCK_SIZE];
+        private int readCount;
 
-        /** Returns the key of each read. */
+        /** Returns the key of each read so far. */
         public IntList getKeys() {
-            return IntLists.unmodifiable(keys);
+            return new IntImmutableList(keys, 0, readCount);
         }
 
         public int getReadCount() {
-            return keys.size();
+            return readCount;
         }
 
         public void clear() {
-            keys.clear();
-            requirements.clear();
+            readCount = 0;
         }
 
         /** Of the reads from {@code firstIndex} to before {@code endIndex}, those whose requirement {@code isNeedless} do not matter. */
         public void discardReads(int firstIndex, int endIndex, IntPredicate isNeedless) {
             for (int index = firstIndex; index < endIndex; index++) {
-                if (isNeedless.test(requirements.getInt(index))) {
-                    requirements.set(index, ANY_STATUS);
-                }
+                requirements[index] = isNeedless.test(requirements[index]) ? ANY_STATUS : requirements[index];
             }
         }
 
         void recordRequirement(int key, int requirement) {
-            keys.add(key);
-            requirements.add(requirement);
+            if (readCount == keys.length) {
+                keys = Arrays.copyOf(keys, 2 * readCount);
+                requirements = Arrays.copyOf(requirements, 2 * readCount);
+            }
+            keys[readCount] = key;
+            requirements[readCount++] = requirement;
         }
     }
 
     public Support(Recorder recorder) {
-        for (int index = 0; index < recorder.keys.size(); index++) {
-            if (recorder.requirements.getInt(index) != ANY_STATUS) {
-                keys.add(recorder.keys.getInt(index));
-                requirements.add(recorder.requirements.getInt(index));
-            }
+        int count = 0;
+        for (int index = 0; index < recorder.readCount; index++) {
+            count += recorder.requirements[index] == ANY_STATUS ? 0 : 1;
+        }
+        keys = new int[count];
+        requirements = new int[count];
+        for (int index = 0, next = 0; next < count; index++) {
+            keys[next] = recorder.keys[index];
+            requirements[next] = recorder.requirements[index];
+            next += requirements[next] == ANY_STATUS ? 0 : 1;
         }
     }
 
     /** Returns the distinct blocks of the keys. */
     public IntList listBlocks() {
         IntList blocks = new IntArrayList();
-        for (int index = 0; index < keys.size(); index++) {
-            if (blocks.lastIndexOf(keys.getInt(index) / BLOCK_SIZE) < 0) {
-                blocks.add(keys.getInt(index) / BLOCK_SIZE);
+        for (int index = 0; index < keys.length; index++) {
+            if (blocks.lastIndexOf(keys[index] / BLOCK_SIZE) < 0) {
+                blocks.add(keys[index] / BLOCK_SIZE);
             }
         }
         return blocks;
@@ -87,12 +95,12 @@ public final class Support {
 
     /** Returns the key of each requirement. */
     public IntList getKeys() {
-        return IntLists.unmodifiable(keys);
+        return new IntImmutableList(keys);
     }
 
     public boolean agreesWith(Facts facts) {
-        for (int index = 0; index < keys.size(); index++) {
-            if ((requirements.getInt(index) & (1 << facts.getStatus(keys.getInt(index)))) == 0) {
+        for (int index = 0; index < keys.length; index++) {
+            if ((requirements[index] & (1 << facts.getStatus(keys[index]))) == 0) {
                 return false;
             }
         }

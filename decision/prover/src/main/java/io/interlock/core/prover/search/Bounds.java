@@ -25,6 +25,9 @@ final class Bounds {
 
     static final int LIMIT_FACTOR = 4;
 
+    /** From this limit on, another round costs more than a smaller refutation that it may find saves. */
+    private static final int LONG_ROUND_VISITS = 512;
+
     /** Refuting the formula of one more disconnector takes about this many steps. */
     private static final int STEPS_PER_DISCONNECTOR = 64;
 
@@ -132,7 +135,8 @@ final class Bounds {
         }
         if ((outcome == Outcome.FOUND) == literal.isPositive()) {
             attempt.isComplete = true;
-        } else if (isExact() || attempt.search.getProofSize() <= visitLimit) {
+        } else if (isExact()
+                || attempt.search.getProofSize() <= (visitLimit < LONG_ROUND_VISITS ? 1 : LIMIT_FACTOR) * visitLimit) {
             attempt.isComplete = true;
             attempt.refutedLiteral = literal;
         }

@@ -10,6 +10,7 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +20,11 @@ final class EarthIndex {
     private final NetworkState state;
     private final GridModel model;
     private final SearchGuide guide;
-    /** The earthing switches that read CLOSED, did so before they turned unknown, or have a permit. */
-    private final BitSet closedDevices = new BitSet();
+    /** The earthing switches that read CLOSED, did so before they turned unknown, or have a permit, in ascending order. */
+    private final IntArrayList closedDevices = new IntArrayList();
     /** The other earthing switches that are unknown. */
     private final BitSet uncertainDevices = new BitSet();
 
-    private int closedCount;
     private int uncertainCount;
     private long changeCount = Integer.MIN_VALUE;
 
@@ -40,7 +40,7 @@ final class EarthIndex {
             guide.getEarthingSwitches().forEach(this::updateDevice);
         }
         changeCount = state.getChangeCount();
-        return closedCount + state.getEarthedNodes().size();
+        return closedDevices.size() + state.getEarthedNodes().size();
     }
 
     /** Returns a superset of the nodes that certainly have an earth in {@code frame}, or null if there are too many. */
@@ -54,9 +54,9 @@ final class EarthIndex {
             return null;
         }
         IntList nodes = new IntArrayList(state.getEarthedNodes());
-        addNodes(closedDevices, nodes);
+        closedDevices.forEach(device -> nodes.add(model.getNode1(device)));
         if (includesUncertain) {
-            addNodes(uncertainDevices, nodes);
+            uncertainDevices.stream().forEach(device -> nodes.add(model.getNode1(device)));
         }
         IntList points = worlds.listAssignedPoints();
         points.add(worlds.getFacts().replacedKey());
@@ -66,12 +66,6 @@ final class EarthIndex {
         points.removeIf(point -> point == IdIndex.ABSENT);
         points.forEach(point -> nodes.add(model.getNode1(point)));
         return nodes;
-    }
-
-    private void addNodes(BitSet devices, IntList nodes) {
-        for (int device = devices.nextSetBit(0); device >= 0; device = devices.nextSetBit(device + 1)) {
-            nodes.add(model.getNode1(device));
-        }
     }
 
     private void updateKey(int key) {
@@ -84,16 +78,15 @@ final class EarthIndex {
         int status = state.getStatus(device);
         boolean mayReadClosed = (status & (Status.ACTIVE | Status.PERMITS)) != 0
                 || (status != 0 && state.getRetainedReadings().findReading(device, Long.MIN_VALUE) == Reading.CLOSED);
-        closedCount += setMember(closedDevices, device, mayReadClosed);
-        uncertainCount += setMember(uncertainDevices, device, status != 0 && !mayReadClosed);
-    }
-
-    /** Returns the change in the size of {@code set}. */
-    private static int setMember(BitSet set, int device, boolean isMember) {
-        if (set.get(device) == isMember) {
-            return 0;
+        int index = IntArrays.binarySearch(closedDevices.elements(), 0, closedDevices.size(), device);
+        if (mayReadClosed && index < 0) {
+            closedDevices.add(~index, device);
+        } else if (!mayReadClosed && index >= 0) {
+            closedDevices.removeInt(index);
         }
-        set.flip(device);
-        return isMember ? 1 : -1;
+        if (uncertainDevices.get(device) != (status != 0 && !mayReadClosed)) {
+            uncertainDevices.flip(device);
+            uncertainCount += uncertainDevices.get(device) ? 1 : -1;
+        }
     }
 }
