@@ -6,6 +6,7 @@ import io.interlock.protocol.codec.FileAccess;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -40,18 +41,21 @@ final class JvmOptions {
             """;
 
     /**
-     * With the default inlining limits, the optimizing compiler occupies a core for the first minutes of a storm, and a
-     * restarted replica interprets for seconds behind the queue of the one C1 thread. The threads exist from the
-     * start, so that {@link CompilerPriority} finds them all.
+     * With C1's default inlining limits, a restarted replica interprets for seconds behind the queue of the one C1
+     * thread. The threads exist from the start, so that {@link CompilerPriority} finds them all.
      */
     private static final String COMPILER_OPTIONS = """
             -XX:-UseDynamicNumberOfCompilerThreads
+            -XX:C1MaxInlineSize=12
+            -XX:C1MaxInlineLevel=3
+            """;
+
+    /** Saves the optimizing compiler about 15 s of CPU time, and costs a leader a fifth of its capacity. */
+    private static final String LOW_INLINING_OPTIONS = """
             -XX:InlineSmallCode=500
             -XX:FreqInlineSize=70
             -XX:MaxRecursiveInlineLevel=0
             -XX:MaxInlineLevel=6
-            -XX:C1MaxInlineSize=12
-            -XX:C1MaxInlineLevel=3
             """;
 
     /**
@@ -102,7 +106,10 @@ final class JvmOptions {
                 COLLECTOR_OPTIONS
                         + EARLY_COMPILATION_OPTIONS
                         + COMPILER_OPTIONS
-                        + selectCompilerOptions(deployment)
+                        + (countCompilerThreads(deployment).equals(Optional.of(MIN_COMPILER_THREADS))
+                                ? LOW_INLINING_OPTIONS
+                                : "")
+                        + formatCompilerThreadOption(deployment)
                         + TRIM_OPTION
                         + formatHeapOptions(youngGenerationMb, heapMb)
                         + FIXED_HEAP_OPTIONS
@@ -115,7 +122,8 @@ final class JvmOptions {
                 configurationFile,
                 COLLECTOR_OPTIONS
                         + COMPILER_OPTIONS
-                        + selectCompilerOptions(deployment)
+                        + LOW_INLINING_OPTIONS
+                        + formatCompilerThreadOption(deployment)
                         + formatHeapOptions(heapMb / 6, heapMb)
                         + "-Xms%dm\n".formatted(heapMb / 2));
     }
@@ -128,15 +136,20 @@ final class JvmOptions {
                         : COLLECTOR_OPTIONS + "-Xmn128m\n-Xms384m\n-Xmx2g\n");
     }
 
+    private static String formatCompilerThreadOption(Deployment deployment) {
+        return countCompilerThreads(deployment)
+                .map(count -> "-XX:CICompilerCount=%d\n".formatted(count))
+                .orElse("");
+    }
+
     /** Each JVM sizes its compiler for the whole machine, so a cluster on one machine would starve its own threads. */
-    private static String selectCompilerOptions(Deployment deployment) {
+    private static Optional<Integer> countCompilerThreads(Deployment deployment) {
         List<Host> hosts = Stream.concat(deployment.replicas().stream(), deployment.gateways().stream())
                 .toList();
         int compilerThreadCount = Runtime.getRuntime().availableProcessors() / (2 * hosts.size());
         return hosts.stream().allMatch(Host::isLoopback)
-                ? "-XX:CICompilerCount=%d\n"
-                        .formatted(Math.clamp(compilerThreadCount, MIN_COMPILER_THREADS, MAX_COMPILER_THREADS))
-                : "";
+                ? Optional.of(Math.clamp(compilerThreadCount, MIN_COMPILER_THREADS, MAX_COMPILER_THREADS))
+                : Optional.empty();
     }
 
     private static int computeTargetHeapMb(ModelDefinition model) {
