@@ -82,8 +82,9 @@ public final class Benchmark {
                         client,
                         simulator,
                         exchangeListener.andThen(statistics::recordExchange))) {
-            // A replica loads classes for its first scrape, and the set-up leaves garbage. Neither may pause the
-            // measurement.
+            // The first sample loads classes here and in the replicas, and the set-up leaves garbage. Neither may
+            // pause the measurement.
+            collectReplicaStatuses();
             sampler.readMetrics().join();
             System.gc();
             workload.start();
