@@ -6,6 +6,7 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.api.Tag;
 import io.interlock.core.api.TagKind;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.ModelDefinition;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.topology.TopologyState;
@@ -71,6 +72,9 @@ public final class GridScanner {
     }
 
     private static List<String> subtractIds(List<String> ids, List<String> removed) {
+        if (ids.isEmpty() || removed.isEmpty()) {
+            return ids;
+        }
         Set<String> removedSet = new HashSet<>(removed);
         return ids.stream().filter(id -> !removedSet.contains(id)).toList();
     }
@@ -102,7 +106,12 @@ public final class GridScanner {
             Set<String> previouslySupplied = new HashSet<>(previous.suppliedLoads());
             List<String> supplied = new ArrayList<>();
             List<String> unsupplied = new ArrayList<>();
-            for (int node : model.getStationNodes(model.getStations().requireIndex(previous.station()))) {
+            IntList nodes = model.getStationNodes(model.getStations().requireIndex(previous.station()));
+            for (int index = 0; index < nodes.size(); index++) {
+                int node = nodes.getInt(index);
+                if (model.getNodeCustomers(node).isEmpty()) {
+                    continue;
+                }
                 // A live sensor without a source is a back-feed or a failed sensor, not a supply.
                 boolean isDead = !grid.mayReachSource(node) || grid.isDead(node);
                 for (int load : model.getNodeCustomers(node)) {
@@ -153,7 +162,9 @@ public final class GridScanner {
         List<String> scanEarths(StationFindings previous) {
             Set<String> previouslyLive = new HashSet<>(previous.liveEarths());
             List<String> switches = new ArrayList<>();
-            for (int point : getPoints(previous)) {
+            IntList points = getPoints(previous);
+            for (int index = 0; index < points.size(); index++) {
+                int point = points.getInt(index);
                 if (model.isSwitch(point) && model.getSwitchKind(point) == SwitchKind.EARTHING_SWITCH) {
                     String id = model.getPoints().getId(point);
                     Reading reading = topology.getReading(point);
@@ -184,7 +195,9 @@ public final class GridScanner {
 
         List<String> scanSensors(StationFindings previous) {
             List<String> sensors = new ArrayList<>();
-            for (int point : getPoints(previous)) {
+            IntList points = getPoints(previous);
+            for (int index = 0; index < points.size(); index++) {
+                int point = points.getInt(index);
                 if (!model.isSwitch(point) && !topology.isOutOfService(point)) {
                     String id = model.getPoints().getId(point);
                     if (previous.contradictingSensors().contains(id)
@@ -211,17 +224,23 @@ public final class GridScanner {
         /** A breaker that a model update has removed never closes again. */
         void scanRemovedBreakers(String station) {
             for (AlarmCode code : List.of(AlarmCode.TRIP, AlarmCode.REPEATED_TRIP)) {
-                if (state.findAlarm(code, station) != null) {
+                Alarm alarm = state.findAlarm(code, station);
+                if (alarm != null) {
                     retainSubjects(
                             code,
                             station,
-                            model.getStationPoints(model.getStations().requireIndex(station))
-                                    .intStream()
-                                    .filter(model::isSwitch)
-                                    .mapToObj(model.getPoints()::getId)
+                            alarm.points().stream()
+                                    .filter(id -> isStationSwitch(station, id))
                                     .toList());
                 }
             }
+        }
+
+        private boolean isStationSwitch(String station, String pointId) {
+            int point = model.getPoints().findIndex(pointId);
+            return point != IdIndex.ABSENT
+                    && model.isSwitch(point)
+                    && model.getSwitch(point).station().equals(station);
         }
 
         private boolean isContradicting(int sensor) {

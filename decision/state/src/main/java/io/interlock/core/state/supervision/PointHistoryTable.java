@@ -67,6 +67,10 @@ final class PointHistoryTable {
         return histories;
     }
 
+    boolean hasHistory(int point) {
+        return pages.get(point / PAGE_SIZE)[point % PAGE_SIZE] != null;
+    }
+
     PointHistory getHistory(int point) {
         PointHistory history = pages.get(point / PAGE_SIZE)[point % PAGE_SIZE];
         return history != null

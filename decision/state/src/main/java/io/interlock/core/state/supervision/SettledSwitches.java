@@ -44,7 +44,10 @@ public final class SettledSwitches {
                 .mapToInt(this::findSwitch)
                 .filter(device -> device != IdIndex.ABSENT && isReclosed(device));
         return IntStream.concat(
-                        reclosed, IntStream.range(0, model.getSwitchCount()).filter(this::isArchivingDue))
+                        reclosed,
+                        IntStream.range(0, model.getSwitchCount())
+                                .filter(supervision.points::hasHistory)
+                                .filter(this::isArchivingDue))
                 .distinct()
                 .limit(MAX_SWITCHES_PER_SCAN)
                 .mapToObj(model.getPoints()::getId)

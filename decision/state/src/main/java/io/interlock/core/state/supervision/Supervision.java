@@ -251,7 +251,10 @@ public final class Supervision {
                     .filter(command -> model.getPoints().findIndex(command.device()) == IdIndex.ABSENT)
                     .forEach(command -> commands.setValue(command.station(), null));
         }
-        new MovementTracker(this, tables, transaction).trackTransaction();
+        if (!transaction.getEvents().isEmpty()
+                || !transaction.getReportedChanges().isEmpty()) {
+            new MovementTracker(this, tables, transaction).trackTransaction();
+        }
         alarms.applyChanges(model, alarmIdSupplier, transaction);
         if (isModelChanged) {
             alarms.retainStations(model, transaction);

@@ -56,7 +56,9 @@ final class TelemetryApplier {
         if (snapshot != null) {
             applySnapshot(station, snapshot, !isSameEpoch || report.fromSequence() > previous.sequence());
         }
-        applyInSequenceOrder(report);
+        if (report.hasData()) {
+            applyInSequenceOrder(report);
+        }
         StationStream stream = new StationStream(
                 snapshot == null ? previous.coverage() : StationStream.Coverage.COMPLETE,
                 report.epoch(),
