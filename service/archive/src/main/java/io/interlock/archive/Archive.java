@@ -43,6 +43,7 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
     private final KeyValueStore store;
     private final JournalIndex journalIndex;
     private final AbsentKeyCache absentReceipts = new AbsentKeyCache();
+    private final ResourceDecoder resourceDecoder = new ResourceDecoder();
     private volatile StoredEntry lastEntry;
 
     public Archive(KeyValueStore store) {
@@ -158,7 +159,7 @@ public final class Archive implements ArchiveLookup, AutoCloseable {
         StoredEntry entry = findLastChange(id);
         return entry == null
                 ? null
-                : entry.decodeEntry().listResources().reversed().stream()
+                : resourceDecoder.decodeResources(entry).reversed().stream()
                         .filter(resource -> type.isInstance(resource) && id.equals(getId(resource)))
                         .map(type::cast)
                         .findFirst()
