@@ -184,6 +184,7 @@ final class HardRequests {
     }
 
     private void runSearch(Search search, InterlockState state) {
+        search.hasStarted = true;
         try {
             state.searchHints(search.request.submission(), context.committed().getRecords(), search.hints);
         } catch (RuntimeException e) {
