@@ -50,13 +50,16 @@ public final class Main {
         System.exit(executeCommand(arguments.length == 0 ? new String[] {"--help"} : arguments));
     }
 
-    /** A replica starts without picocli, whose classes no start-up cache can hold. That shortens an outage by 0.3 s. */
+    /** A service starts without picocli, whose classes no start-up cache can hold. That shortens an outage by 0.3 s. */
     private static int executeCommand(String[] arguments) {
-        if (arguments.length != 3 || !arguments[0].equals("replica") || !arguments[1].equals("--config")) {
+        if (arguments.length != 3
+                || !List.of("replica", "gateway").contains(arguments[0])
+                || !arguments[1].equals("--config")) {
             return createCommandLine(arguments).execute(arguments);
         }
         try {
-            return ReplicaRunner.runReplica(Path.of(arguments[2]));
+            Path file = Path.of(arguments[2]);
+            return arguments[0].equals("replica") ? ServiceRunner.runReplica(file) : ServiceRunner.runGateway(file);
         } catch (RuntimeException error) {
             return reportError(error, createCommandLine(arguments));
         }

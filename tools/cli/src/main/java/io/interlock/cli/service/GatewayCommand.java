@@ -1,12 +1,8 @@
 package io.interlock.cli.service;
 
 import com.google.auto.service.AutoService;
+import io.interlock.cli.ServiceRunner;
 import io.interlock.cli.Subcommand;
-import io.interlock.deployment.AotCache;
-import io.interlock.deployment.CompilerPriority;
-import io.interlock.gateway.GatewayConfiguration;
-import io.interlock.gateway.GatewayProcess;
-import io.interlock.protocol.codec.Json;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,12 +15,7 @@ public final class GatewayCommand implements Subcommand {
     private Path configurationFile;
 
     @Override
-    public Integer call() throws InterruptedException {
-        CompilerPriority.lowerInBackground();
-        try (GatewayProcess unused = GatewayProcess.start(Json.read(configurationFile, GatewayConfiguration.class))) {
-            AotCache.findConfigured().ifPresent(AotCache::createInBackground);
-            Thread.currentThread().join();
-        }
-        return 0;
+    public Integer call() {
+        return ServiceRunner.runGateway(configurationFile);
     }
 }

@@ -1,7 +1,7 @@
 package io.interlock.cli.service;
 
 import com.google.auto.service.AutoService;
-import io.interlock.cli.ReplicaRunner;
+import io.interlock.cli.ServiceRunner;
 import io.interlock.cli.Subcommand;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -16,6 +16,6 @@ public final class ReplicaCommand implements Subcommand {
 
     @Override
     public Integer call() {
-        return ReplicaRunner.runReplica(configurationFile);
+        return ServiceRunner.runReplica(configurationFile);
     }
 }
