@@ -8,7 +8,6 @@ import static io.interlock.core.kernel.network.Feature.REPORTED_EARTH;
 import io.interlock.core.api.Reading;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.InseparableNodes;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -62,10 +61,7 @@ public class NetworkState {
         featureIndex = new FeatureIndex(model);
         readings = new byte[model.getPoints().size()];
         statuses = new byte[readings.length + model.getNodes().size() + 1];
-        retainedReadings = new RetainedReadings(
-                new Int2ObjectLinkedOpenHashMap<>(),
-                new long[statuses.length / Support.BLOCK_SIZE + 1],
-                this::updatePoint);
+        retainedReadings = new RetainedReadings(statuses.length, this::updatePoint);
         Arrays.fill(readings, (byte) Reading.NEVER_REPORTED.ordinal());
         Arrays.fill(statuses, 0, readings.length, (byte) Status.UNKNOWN);
     }
@@ -184,7 +180,9 @@ public class NetworkState {
     }
 
     public final int[] getOutOfServiceSensors() {
-        return outOfServiceSensors.stream().toArray();
+        return outOfServiceSensors.isEmpty()
+                ? new int[0]
+                : outOfServiceSensors.stream().toArray();
     }
 
     /** Rules and colors ignore a sensor that is out of service, whatever it reads. */
