@@ -21,14 +21,18 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.BypassRemovalRule;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
+import io.interlock.core.model.Adjacency;
+import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.search.PathFinder;
 import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.search.Solution;
+import io.interlock.core.prover.topology.LocalColoring;
 import io.interlock.core.prover.topology.TopologyState;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -44,15 +48,42 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
         List<String> notes = new ArrayList<>();
         addIgnoredSensors(notes);
         if (movement.isOpening()) {
-            if (Rules.getMode(modes, ReasonCode.BYPASS_REMOVAL, state.getModel(), movement) != RuleMode.DO_NOT_CHECK) {
+            IntList switchyard = state.colorLocally(movement.device(), false).listSwitchyard(movement.getTerminals());
+            if (hasTravelingSwitch(switchyard)
+                    && Rules.getMode(modes, ReasonCode.BYPASS_REMOVAL, state.getModel(), movement)
+                            != RuleMode.DO_NOT_CHECK) {
                 addBypassWarnings(reasons, notes);
             }
-            if (reasons.stream().noneMatch(reason -> reason.code() == ReasonCode.TAGGED)) {
+            if (mayUnearthHold() && reasons.stream().noneMatch(reason -> reason.code() == ReasonCode.TAGGED)) {
                 addHoldWarning(notes);
             }
-            addOverdueCommands(notes);
+            if (state.hasOverdueCommands()) {
+                addOverdueCommands(switchyard, notes);
+            }
         }
         return List.copyOf(notes);
+    }
+
+    private boolean hasTravelingSwitch(IntList nodes) {
+        Adjacency adjacency = state.getModel().getAdjacency();
+        for (int index = 0; index < nodes.size(); index++) {
+            int node = nodes.getInt(index);
+            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                if (adjacency.getKind(edge) == EdgeKind.ISOLATOR
+                        && (state.getStatus(adjacency.getElement(edge)) & Status.IN_TRAVEL) != 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** A necessary condition, which costs far less than the search for a world. */
+    private boolean mayUnearthHold() {
+        LocalColoring after = state.colorLocally(movement.device(), false);
+        return new Facts(state).listCarrierNodes(Feature.HOLD) == null
+                && !after.isSupplied(movement.node1())
+                && !after.isSupplied(movement.node2());
     }
 
     /** A sensor can matter only if a terminal may reach it without reaching a source. */
@@ -130,21 +161,22 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
     }
 
     /** Names the overdue commands in the opening's station, and in those at the far ends of the lines that it may feed. */
-    private void addOverdueCommands(List<String> notes) {
+    private void addOverdueCommands(IntList switchyard, List<String> notes) {
         GridModel model = state.getModel();
-        IntSet stations = new IntLinkedOpenHashSet();
-        state.listRegion(Frame.CONDUCTING.withView(View.SWITCHES_ONLY), movement.node1(), Feature.NONE)
-                .forEach(node -> model.getSectionNodes(model.getNodeSection(node))
-                        .forEach(end -> stations.add(model.getNodeStation(end))));
-        Facts facts = new Facts(state);
+        IntSet stations = new IntArraySet();
+        for (int index = 0; index < switchyard.size(); index++) {
+            IntList ends = model.getSectionNodes(model.getNodeSection(switchyard.getInt(index)));
+            for (int end = 0; end < ends.size(); end++) {
+                stations.add(model.getNodeStation(ends.getInt(end)));
+            }
+        }
         int maxCount = notes.size() + MAX_OVERDUE_NOTE_COUNT;
-        stations.forEach(station -> model.getStationPoints(station).forEach(point -> {
-            if ((facts.getStatus(point) & Status.PERMITS) != 0) {
-                state.getOutstanding(point).stream()
-                        .filter(permit -> permit.phase() == OutstandingCommand.Phase.OVERDUE && notes.size() < maxCount)
-                        .forEach(permit -> notes.add(
-                                texts.describePermit(MessageTemplate.OVERDUE_NOTE, permit, ReasonCode.PERMIT_CONFLICT)
-                                        .clause()));
+        stations.forEach(station -> state.getOverdueDevices(station).forEach(device -> {
+            for (OutstandingCommand permit : state.getOutstanding(device)) {
+                if (permit.phase() == OutstandingCommand.Phase.OVERDUE && notes.size() < maxCount) {
+                    notes.add(texts.describePermit(MessageTemplate.OVERDUE_NOTE, permit, ReasonCode.PERMIT_CONFLICT)
+                            .clause());
+                }
             }
         }));
     }

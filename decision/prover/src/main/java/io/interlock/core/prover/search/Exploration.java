@@ -3,9 +3,6 @@ package io.interlock.core.prover.search;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.IdIndex;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,12 +66,6 @@ final class Exploration {
 
     boolean containsNode(int node) {
         return reachedNodes.containsNode(node);
-    }
-
-    IntList listNodes() {
-        int[] nodes = new int[getSize()];
-        Arrays.setAll(nodes, this::getNode);
-        return IntArrayList.wrap(nodes);
     }
 
     /** Expands a batch of nodes, up to {@code visitLimit} in all: each time the oldest or, if {@code isGuided}, one that leads toward a source. */

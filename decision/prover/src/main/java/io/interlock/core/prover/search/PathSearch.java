@@ -4,7 +4,6 @@ import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.prover.search.PathFinder.Outcome;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
 /** A resumable search for a path of one atom. If its targets can be listed, it also proceeds from them. */
@@ -93,12 +92,6 @@ public final class PathSearch {
         forward.tracePath(forwardCount, edges);
         int endNode = backward == null ? forward.getNode(forwardCount) : backward.traceReturnPath(backwardCount, edges);
         return new PathFinder.Result(outcome, IntArrayList.wrap(edges), endNode);
-    }
-
-    /** Returns the nodes that the start is known to reach. */
-    public IntList listReachedNodes() {
-        graph.requireValid();
-        return forward.listNodes();
     }
 
     /** For a search that has ended, returns the number of nodes that the kernel visits to check its result. */

@@ -83,13 +83,6 @@ public final class SearchGraph {
         return new PathSearch(this, atom);
     }
 
-    /** Returns all nodes that {@code start} reaches, in a list that must not be changed. */
-    public IntList listComponent(int start) {
-        Exploration exploration = getExploration(start);
-        exploration.expandAll(Long.MAX_VALUE);
-        return exploration.listNodes();
-    }
-
     void requireValid() {
         if (poolGeneration != workspace.pool.getGeneration()) {
             throw new IllegalStateException("a later check has reused the arrays of this search graph");

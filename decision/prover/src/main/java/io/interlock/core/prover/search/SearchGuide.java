@@ -37,7 +37,7 @@ public final class SearchGuide {
         }
     }
 
-    IntList getEarthingSwitches() {
+    public IntList getEarthingSwitches() {
         return earthingSwitches;
     }
 

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 /** What the searches on one state share. Not thread-safe. */
 public final class Workspace {
     /** An {@link Exploration} visits this many nodes in the time that the kernel needs for one. */
-    static final int VISITS_PER_STEP = 4;
+    public static final int VISITS_PER_STEP = 4;
 
     private static final int VISITS_PER_CHARGE = 4 * VISITS_PER_STEP;
 

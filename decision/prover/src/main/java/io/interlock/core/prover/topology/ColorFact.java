@@ -9,16 +9,29 @@ import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.View;
+import java.util.List;
 
-/** The five reachability facts that determine the color of a node. */
+/** The five reachability facts that determine the color of a node, and the one that explains a live sensor. */
 enum ColorFact {
     IS_ENERGIZED(View.CONDUCTING, Mode.CERTAIN, VOLTAGE),
     MAY_BE_ENERGIZED(View.CONDUCTING, Mode.POSSIBLE, SOURCE | REPORTED_LIVE_SENSOR),
     IS_EARTHED(View.WITHOUT_TRANSFORMERS, Mode.CERTAIN, EARTH),
     MAY_BE_EARTHED(View.WITHOUT_TRANSFORMERS, Mode.POSSIBLE, EARTH),
-    MAY_REACH_LIVE_SENSOR(View.CONDUCTING, Mode.POSSIBLE, LIVE_SENSOR);
+    MAY_REACH_LIVE_SENSOR(View.CONDUCTING, Mode.POSSIBLE, LIVE_SENSOR),
+    IS_SUPPLIED(View.CONDUCTING, Mode.CERTAIN, SOURCE);
+
+    static final List<ColorFact> ALL = List.of(values());
+
+    @SuppressWarnings("EnumOrdinal") // It is never stored.
+    final int index = ordinal();
 
     final int features;
+
+    @SuppressWarnings("ImmutableEnumChecker") // It is a record of primitives.
+    final EdgeFilter edges;
+    /** Whether an earthing switch or sensor counts that is only possibly closed or live. */
+    final boolean includesUncertainPoints;
+
     private final View view;
     private final Mode mode;
 
@@ -26,6 +39,8 @@ enum ColorFact {
         this.view = view;
         this.mode = mode;
         this.features = features;
+        edges = EdgeFilter.of(view, mode);
+        includesUncertainPoints = mode == Mode.POSSIBLE && (features & REPORTED_LIVE_SENSOR) == 0;
     }
 
     Frame getFrame() {

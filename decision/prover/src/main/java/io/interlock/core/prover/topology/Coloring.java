@@ -12,6 +12,7 @@ import io.interlock.core.model.GridModel;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -37,7 +38,7 @@ public final class Coloring extends ColorEvidence {
         model = state.getModel();
         WorldSet worlds = new WorldSet(new Facts(state));
         Map<Frame, ComponentLabels> labelsByFrame = new HashMap<>();
-        for (ColorFact fact : ColorFact.values()) {
+        for (ColorFact fact : EnumSet.complementOf(EnumSet.of(ColorFact.IS_SUPPLIED))) {
             Frame frame = fact.getFrame();
             Extent extent = new Extent(
                     labelsByFrame.computeIfAbsent(frame, key -> new ComponentLabels(state, key)), new BitSet());

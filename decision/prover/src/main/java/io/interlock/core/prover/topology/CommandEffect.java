@@ -1,38 +1,34 @@
 package io.interlock.core.prover.topology;
 
 import static io.interlock.core.kernel.network.Feature.EARTH;
-import static io.interlock.core.kernel.network.Feature.SOURCE;
 
+import io.interlock.core.api.Certainty;
+import io.interlock.core.api.Color;
 import io.interlock.core.api.ColorChange;
-import io.interlock.core.kernel.logic.Atom;
-import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.api.SectionColor;
+import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.SwitchMovement;
-import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
-import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Command;
-import io.interlock.core.kernel.network.Facts;
-import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.GridModel;
-import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * The sections whose color a command changes. A {@link ColorFact} changes at a node only if it changes at a terminal in
- * the same component, so only such components are listed.
+ * the same component, so only such components are listed. An instance is valid until the state is changed or colored again.
  */
 public final class CommandEffect {
+    private static final EdgeFilter POSSIBLE_ZONE = EdgeFilter.of(View.ISOLATION, Mode.POSSIBLE);
+
     private final TopologyState state;
     private final GridModel model;
     private final SwitchMovement movement;
     private final LocalColoring open;
-    private final LocalColoring closed;
+    private final IntList explainedNodes;
 
     private final IntList changedNodes = new IntArrayList();
 
@@ -40,12 +36,11 @@ public final class CommandEffect {
         this.state = state;
         model = state.getModel();
         movement = SwitchMovement.of(model, command);
-        LocalColoring withAllSensors = new LocalColoring(state, command.device(), false, IntSet.of());
-        IntSet explainedSensorNodes = command.isClose() ? IntSet.of() : findExplainedSensorNodes(withAllSensors);
-        open = explainedSensorNodes.isEmpty()
-                ? withAllSensors
-                : new LocalColoring(state, command.device(), false, explainedSensorNodes);
-        closed = new LocalColoring(state, command.device(), true, IntSet.of());
+        open = state.colorLocally(command.device(), false);
+        explainedNodes = command.isClose() ? IntList.of() : findExplainedNodes();
+        if (!explainedNodes.isEmpty()) {
+            open.explainSensors(explainedNodes);
+        }
         movement.getTerminals().forEach(this::addChanges);
     }
 
@@ -54,26 +49,22 @@ public final class CommandEffect {
         IntList nodes = new IntArrayList(changedNodes);
         nodes.addAll(movement.getTerminals());
         if (movement.isEarthing()) {
-            nodes.addAll(state.listRegion(Frame.CONDUCTING.withView(View.ISOLATION), movement.node1(), Feature.NONE));
+            nodes.addAll(open.listComponent(POSSIBLE_ZONE, movement.node1()));
         }
         return collectSections(nodes);
     }
 
     public Preview createPreview() {
-        ColorEvidence before = (movement.isClose() ? open : closed).withSharedSearches();
-        ColorEvidence after = (movement.isClose() ? closed : open).withSharedSearches();
+        int[] sections = collectSections(changedNodes).toArray();
+        List<SectionColor> before = colorSections(sections, !movement.isClose());
+        List<SectionColor> after = colorSections(sections, movement.isClose());
         List<ColorChange> changes = new ArrayList<>();
         IntArrayList lostLoads = new IntArrayList();
-        for (int section : collectSections(changedNodes).toArray()) {
-            int node = model.getSectionNodes(section).getInt(0);
+        for (int index = 0; index < sections.length; index++) {
+            int section = sections[index];
             changes.add(new ColorChange(
-                    model.getSectionId(section),
-                    model.describeSection(section),
-                    before.deriveColor(node),
-                    after.deriveColor(node)));
-            if (before.isEnergized(node)
-                    ? !after.isEnergized(node)
-                    : before.mayBeEnergized(node) && !after.mayBeEnergized(node)) {
+                    model.getSectionId(section), model.describeSection(section), before.get(index), after.get(index)));
+            if (rankSupply(after.get(index)) < rankSupply(before.get(index))) {
                 model.getSectionNodes(section).forEach(member -> lostLoads.addAll(model.getNodeCustomers(member)));
             }
         }
@@ -82,30 +73,32 @@ public final class CommandEffect {
                 lostLoads.intStream().sorted().mapToObj(model.getLoads()::getId).toList());
     }
 
-    /** Returns the side whose live sensors a source explains before the command, and that the command disconnects. */
-    private IntSet findExplainedSensorNodes(LocalColoring coloring) {
-        Frame frame = coloring.getFrame(ColorFact.IS_ENERGIZED);
-        if (movement.isEarthingSwitch()
-                || !coloring.isEnergized(movement.node1())
-                || !coloring.isEnergized(movement.node2())) {
-            return IntSet.of();
-        }
-        boolean isFirstSupplied = reachesSource(frame, movement.node1());
-        return isFirstSupplied == reachesSource(frame, movement.node2())
-                ? IntSet.of()
-                : new IntOpenHashSet(
-                        state.listRegion(frame, isFirstSupplied ? movement.node2() : movement.node1(), Feature.NONE));
+    private List<SectionColor> colorSections(int[] sections, boolean isClosed) {
+        LocalColoring coloring = state.colorLocally(movement.device(), isClosed);
+        coloring.explainSensors(isClosed ? IntList.of() : explainedNodes);
+        return Arrays.stream(sections)
+                .mapToObj(section ->
+                        coloring.deriveColor(model.getSectionNodes(section).getInt(0)))
+                .toList();
     }
 
-    private boolean reachesSource(Frame frame, int node) {
-        return state.getWorkspace()
-                .pathFinder()
-                .findPath(
-                        new WorldSet(new Facts(state)),
-                        new Atom(frame, node, SOURCE, IdIndex.ABSENT, null),
-                        Truth.TRUE,
-                        Long.MAX_VALUE)
-                .isFound();
+    /** Returns 2 for certain supply, 1 for possible supply, and 0 for none. */
+    private static int rankSupply(SectionColor color) {
+        if (color.color() == Color.DEAD || color.color() == Color.EARTHED) {
+            return 0;
+        }
+        return color.certainty() == Certainty.CERTAIN ? 2 : 1;
+    }
+
+    /** Returns the side whose live sensors a source explains before the command, and that the command disconnects. */
+    private IntList findExplainedNodes() {
+        if (movement.isEarthingSwitch() || !open.isEnergized(movement.node1()) || !open.isEnergized(movement.node2())) {
+            return IntList.of();
+        }
+        boolean isFirstSupplied = open.isSupplied(movement.node1());
+        return isFirstSupplied == open.isSupplied(movement.node2())
+                ? IntList.of()
+                : listSide(ColorFact.IS_SUPPLIED, isFirstSupplied ? movement.node2() : movement.node1());
     }
 
     /** Follows the color table from its first row, and skips the facts that an earlier row hides. */
@@ -134,20 +127,20 @@ public final class CommandEffect {
     private boolean changesFact(ColorFact fact, int terminal) {
         return movement.isEarthingSwitch()
                 ? fact.features == EARTH && !open.hasFact(fact, terminal)
-                : open.hasFactOnlyAt(
-                        fact, terminal == movement.node1() ? movement.node2() : movement.node1(), terminal);
+                : !open.hasFact(fact, terminal)
+                        && open.hasFact(fact, terminal == movement.node1() ? movement.node2() : movement.node1());
     }
 
     private void addSideWithout(ColorFact fact, int terminal, ColorFact hidingFact) {
-        ColorEvidence evidence = open.withSharedSearches();
-        listSide(fact, terminal)
-                .intStream()
-                .filter(node -> !evidence.hasFact(hidingFact, node))
-                .forEach(changedNodes::add);
+        listSide(fact, terminal).forEach(node -> {
+            if (!open.hasFact(hidingFact, node)) {
+                changedNodes.add(node);
+            }
+        });
     }
 
     private IntList listSide(ColorFact fact, int terminal) {
-        return open.getGraph(fact).listComponent(terminal);
+        return open.listComponent(fact.edges, terminal);
     }
 
     private SectionSet collectSections(IntList nodes) {

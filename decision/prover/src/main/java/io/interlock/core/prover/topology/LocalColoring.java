@@ -1,120 +1,170 @@
 package io.interlock.core.prover.topology;
 
-import static io.interlock.core.kernel.network.Feature.EARTH;
-
-import io.interlock.core.kernel.logic.Atom;
-import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.Truth;
-import io.interlock.core.kernel.logic.WorldSet;
-import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.logic.Mode;
+import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.network.Feature;
+import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.prover.search.PathFinder.Outcome;
-import io.interlock.core.prover.search.PathSearch;
-import io.interlock.core.prover.search.SearchGraph;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.EnumMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import io.interlock.core.prover.search.Workspace;
+import it.unimi.dsi.fastutil.ints.IntList;
 
-/** Colors single nodes, with one device in a given position.  */
-final class LocalColoring extends ColorEvidence {
-
-    private static final int FIRST_VISIT_LIMIT = 20;
+/**
+ * Colors single nodes of one state, with one device in a given position. Its answers are exact, and valid until the state
+ * changes.
+ *
+ * <p>To find a fact false takes a search of the whole component, such as a dead grid or a live one without an earth. So that
+ * result is kept. The invariant is that no node with a fact known to be false has its feature, or an edge to a node without
+ * that mark. Only a change at a node can break it there, so {@link #setPosition} repairs it from the state's change log.
+ * See journal/decision-overhead.md.
+ */
+public final class LocalColoring extends ColorEvidence {
+    private static final EdgeFilter POSSIBLY_CLOSED_SWITCHES = EdgeFilter.of(View.SWITCHES_ONLY, Mode.POSSIBLE);
+    /** To forget a component of up to this many nodes costs less than to search what it has been joined to. */
+    private static final int SMALL_COMPONENT_SIZE = 32;
+    /** To forget a fact at all nodes costs less than to list a component of more than this many. */
+    private static final int LARGE_COMPONENT_SIZE = 2_048;
 
     private final TopologyState state;
-    private final WorldSet worlds;
-    private final int device;
-    private final boolean isClosed;
-    private final IntSet deadSensorNodes;
-    private final Map<ColorFact, SearchGraph> graphs = new EnumMap<>(ColorFact.class);
+    private final GridModel model;
+    private final OverlayGraph graph;
+    private final KnownFacts known;
+    private final FactSearch search;
+    private long changeCount = Integer.MIN_VALUE;
+    private long chargedStepCount;
 
-    LocalColoring(TopologyState state, int device, boolean isClosed, IntSet deadSensorNodes) {
+    LocalColoring(TopologyState state) {
         this.state = state;
-        this.device = device;
-        this.isClosed = isClosed;
-        this.deadSensorNodes = deadSensorNodes;
-        worlds = new WorldSet(new Facts(state));
+        model = state.getModel();
+        graph = new OverlayGraph(state);
+        known = new KnownFacts(model.getNodes().size());
+        search = new FactSearch(model, graph, known);
     }
 
-    Frame getFrame(ColorFact fact) {
-        return fact.getFrame().withPosition(device, isClosed);
+    /** Returns whether a modeled source is in the certain graph. */
+    public boolean isSupplied(int node) {
+        return hasFact(ColorFact.IS_SUPPLIED, node);
     }
 
-    /** Colors many nodes, at a cost that is linear in the area that their searches cover. */
-    ColorEvidence withSharedSearches() {
-        Map<ColorFact, Int2ObjectMap<Boolean>> values = new EnumMap<>(ColorFact.class);
-        return new ColorEvidence() {
-            @Override
-            boolean hasFact(ColorFact fact, int node) {
-                Int2ObjectMap<Boolean> known = values.computeIfAbsent(fact, unused -> new Int2ObjectOpenHashMap<>());
-                if (!known.containsKey(node)) {
-                    PathSearch search = createGraph(fact).startSearch(createAtom(fact, node));
-                    Boolean value = search.advanceTo(Long.MAX_VALUE) == Outcome.FOUND;
-                    search.listReachedNodes().forEach(reached -> known.put(reached, value));
-                }
-                return known.get(node);
-            }
-        };
+    /** Lists the nodes that {@code starts} possibly reach through switches alone. */
+    public IntList listSwitchyard(IntList starts) {
+        return listComponent(POSSIBLY_CLOSED_SWITCHES, starts.toIntArray());
+    }
+
+    /** Selects the current state, with all its sensors and with {@code device} in the given position. */
+    void setPosition(int device, boolean isClosed) {
+        int previousDevice = graph.getDevice();
+        if (!graph.setPosition(device, isClosed)
+                && changeCount == state.getChangeCount()
+                && graph.explainedNodes.size() == 0) {
+            return;
+        }
+        known.clearTrueFacts();
+        IntList explainedNodes = graph.explainedNodes.toList();
+        graph.explainedNodes.clear();
+        explainedNodes.forEach(this::repairNode);
+        if (previousDevice != IdIndex.ABSENT) {
+            repairKey(previousDevice);
+        }
+        if (!state.replayChanges(changeCount, this::repairKey)) {
+            resetFacts();
+        }
+        changeCount = state.getChangeCount();
+        repairKey(device);
+    }
+
+    /** Takes the live sensors at {@code nodes} as dead, until the next {@link #setPosition}. */
+    void explainSensors(IntList nodes) {
+        known.clearTrueFacts();
+        nodes.forEach(graph.explainedNodes::add);
     }
 
     @Override
     boolean hasFact(ColorFact fact, int node) {
-        return getGraph(fact).startSearch(createAtom(fact, node)).advanceTo(Long.MAX_VALUE) == Outcome.FOUND;
+        if (!known.isTrue(fact, node) && !known.isFalse(fact, node)) {
+            searchFact(fact, node);
+            chargeSteps();
+        }
+        return known.isTrue(fact, node);
     }
 
-    /**
-     * Returns whether {@code fact} holds at {@code node} and not at {@code otherNode}. To see that a live grid has no earth
-     * takes a search from all earths. A small side or a loop usually answers sooner, so three searches take turns.
-     */
-    boolean hasFactOnlyAt(ColorFact fact, int node, int otherNode) {
-        SearchGraph graph = getGraph(fact);
-        PathSearch required = graph.startSearch(createAtom(fact, node));
-        PathSearch excluded = graph.startSearch(createAtom(fact, otherNode));
-        PathSearch connection = graph.startSearch(new Atom(getFrame(fact), node, Feature.NONE, otherNode, null));
-        for (long visitLimit = FIRST_VISIT_LIMIT; ; visitLimit *= 4) {
-            Outcome atNode = required.advanceTo(visitLimit);
-            if ((atNode != Outcome.FOUND && atNode != Outcome.LIMIT_REACHED)
-                    || (fact.features == EARTH && connection.advanceTo(8 * visitLimit) == Outcome.FOUND)) {
-                return false;
+    IntList listComponent(EdgeFilter filter, int... starts) {
+        search.visitComponent(filter, node -> true, Integer.MAX_VALUE, starts);
+        chargeSteps();
+        return search.visitedNodes.toList();
+    }
+
+    private void searchFact(ColorFact fact, int node) {
+        if (search.findFeature(fact, node)) {
+            known.markTrue(fact, search.visitedNodes);
+        } else {
+            known.setKnownFalse(fact, search.visitedNodes, true);
+        }
+    }
+
+    /** Earthed zones are small, so it marks all nodes as without an earth, and repairs that at each earth. */
+    private void resetFacts() {
+        ColorFact.ALL.forEach(fact -> known.setAllKnownFalse(fact, fact.features == Feature.EARTH));
+        state.getEarthedNodes().forEach(this::repairNode);
+        state.getGuide().getEarthingSwitches().forEach(device -> {
+            if (state.getStatus(device) != 0) {
+                repairKey(device);
             }
-            Outcome atOtherNode = excluded.advanceTo(visitLimit);
-            if (atOtherNode == Outcome.FOUND || (atNode == Outcome.FOUND && atOtherNode != Outcome.LIMIT_REACHED)) {
-                return atOtherNode != Outcome.FOUND;
+        });
+    }
+
+    private void repairKey(int key) {
+        if (key >= state.getNodeKey(0)) {
+            if (key < state.getNodeKey(model.getNodes().size())) {
+                repairNode(key - state.getNodeKey(0));
+            }
+        } else if (model.getNode2(key) == IdIndex.ABSENT) {
+            repairNode(model.getNode1(key));
+        } else {
+            repairEdge(key, model.getNode1(key), model.getNode2(key));
+            repairEdge(key, model.getNode2(key), model.getNode1(key));
+        }
+    }
+
+    private void repairNode(int node) {
+        for (int facts = known.getFalseFacts(node); facts != 0; facts &= facts - 1) {
+            ColorFact fact = ColorFact.ALL.get(Integer.numberOfTrailingZeros(facts));
+            if (graph.hasFeature(fact, node)) {
+                forgetComponent(fact, node);
             }
         }
     }
 
-    /** Returns the graph in which {@code fact} spreads, with the searches so far. */
-    SearchGraph getGraph(ColorFact fact) {
-        return graphs.computeIfAbsent(fact, this::createGraph);
-    }
-
-    private SearchGraph createGraph(ColorFact fact) {
-        return new SearchGraph(state.getWorkspace(), worlds, getFrame(fact), Truth.TRUE);
-    }
-
-    private Atom createAtom(ColorFact fact, int node) {
-        return new Atom(getFrame(fact), node, fact.features, IdIndex.ABSENT, getIgnoredNodes(fact));
-    }
-
-    /** A source explains a live sensor, but not an unknown one. */
-    private @Nullable IntSet getIgnoredNodes(ColorFact fact) {
-        if (fact.features == EARTH || deadSensorNodes.isEmpty()) {
-            return null;
+    private void repairEdge(int device, int node, int otherNode) {
+        for (int facts = known.getFalseFacts(node) & ~known.getFalseFacts(otherNode); facts != 0; facts &= facts - 1) {
+            ColorFact fact = ColorFact.ALL.get(Integer.numberOfTrailingZeros(facts));
+            if (graph.hasEdge(fact.edges, model.getAdjacency().findSwitchEdge(node, device))
+                    && !tryForgetComponent(fact, node, SMALL_COMPONENT_SIZE)) {
+                searchFact(fact, otherNode);
+                if (known.isTrue(fact, otherNode)) {
+                    forgetComponent(fact, node);
+                }
+            }
         }
+    }
 
-        return fact != ColorFact.MAY_REACH_LIVE_SENSOR
-                ? deadSensorNodes
-                : IntOpenHashSet.toSet(deadSensorNodes
-                        .intStream()
-                        .filter(node -> state.getModel()
-                                .getShuntPoints(node)
-                                .intStream()
-                                .allMatch(point -> state.getModel().isSwitch(point)
-                                        || worlds.getPointValue(Frame.CONDUCTING, point) != Truth.UNCERTAIN)));
+    private void forgetComponent(ColorFact fact, int start) {
+        if (!tryForgetComponent(fact, start, LARGE_COMPONENT_SIZE)) {
+            known.setAllKnownFalse(fact, false);
+        }
+    }
+
+    private boolean tryForgetComponent(ColorFact fact, int start, int visitLimit) {
+        boolean isComplete = search.visitComponent(fact.edges, node -> known.isFalse(fact, node), visitLimit, start);
+        if (isComplete) {
+            known.setKnownFalse(fact, search.visitedNodes, false);
+        }
+        return isComplete;
+    }
+
+    /** The meter may abort the request, so the invariant must hold here. */
+    private void chargeSteps() {
+        long stepCount = search.getVisitCount() / Workspace.VISITS_PER_STEP - chargedStepCount;
+        chargedStepCount += stepCount;
+        state.getWorkMeter().addSteps(stepCount);
     }
 }

@@ -1,7 +1,9 @@
 package io.interlock.core.prover.topology;
 
+import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * A set of section indices of one model. Sections are numbered by station, so run-length coding keeps the set small in
@@ -33,14 +35,22 @@ public record SectionSet(int[] runs) {
     /** Returns the section indices in ascending order. */
     public int[] toArray() {
         IntArrayList sections = new IntArrayList();
+        findFirst(section -> !sections.add(section));
+        return sections.toIntArray();
+    }
+
+    /** Returns the lowest section index that satisfies {@code predicate}, or {@link IdIndex#ABSENT}. */
+    public int findFirst(IntPredicate predicate) {
         int section = 0;
         for (int index = 0; index < runs.length; index += 2) {
             section += runs[index];
-            for (int count = 0; count < runs[index + 1]; count++) {
-                sections.add(section++);
+            for (int end = section + runs[index + 1]; section < end; section++) {
+                if (predicate.test(section)) {
+                    return section;
+                }
             }
         }
-        return sections.toIntArray();
+        return IdIndex.ABSENT;
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.interlock.core.prover.search.ProofCache;
 import io.interlock.core.prover.search.SearchGuide;
 import io.interlock.core.prover.search.Workspace;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,10 @@ public final class TopologyState extends NetworkState {
     private final Kernel kernel;
     private final SearchGuide guide;
     private final ProofCache proofCache;
+    private final OverdueIndex overdueIndex = new OverdueIndex(this);
     private @Nullable Workspace workspace;
+    private @Nullable LocalColoring coloring;
+    private @Nullable IndexSet pointSet;
 
     /** Creates a state in which no point has reported. */
     public TopologyState(GridModel model) {
@@ -64,6 +68,33 @@ public final class TopologyState extends NetworkState {
     public Workspace getWorkspace() {
         workspace = workspace == null ? new Workspace(this, guide, getWorkMeter()) : workspace;
         return workspace;
+    }
+
+    /** Returns the colors with {@code device} in the given position. The next call invalidates the result. */
+    public LocalColoring colorLocally(int device, boolean isClosed) {
+        coloring = coloring == null ? new LocalColoring(this) : coloring;
+        coloring.setPosition(device, isClosed);
+        return coloring;
+    }
+
+    /** Returns an empty set of points, which the next call reuses. */
+    public IndexSet borrowPointSet() {
+        pointSet = pointSet == null ? new IndexSet(getModel().getPoints().size()) : pointSet;
+        pointSet.clear();
+        return pointSet;
+    }
+
+    /** Returns the devices of {@code station} that have an overdue command, in ascending order. */
+    public IntSortedSet getOverdueDevices(int station) {
+        return overdueIndex.getDevices(station);
+    }
+
+    public boolean hasOverdueCommands() {
+        return overdueIndex.hasDevices();
+    }
+
+    SearchGuide getGuide() {
+        return guide;
     }
 
     /** Returns the reading to show. A sensor is out of service because its value is wrong, so that value is never shown as valid. */

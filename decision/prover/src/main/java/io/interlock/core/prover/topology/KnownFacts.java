@@ -1,0 +1,59 @@
+package io.interlock.core.prover.topology;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** For each node and {@link ColorFact}, whether the fact is known to be true, known to be false, or neither. */
+final class KnownFacts {
+    /** The low byte has one bit for each false fact, and the high byte one for each true fact. */
+    private final char[] flags;
+
+    private final IntArrayList nodesWithTrueFacts = new IntArrayList();
+
+    KnownFacts(int nodeCount) {
+        flags = new char[nodeCount];
+    }
+
+    /** Returns the bit {@code 1 << fact.index} for each fact that is known to be false. */
+    int getFalseFacts(int node) {
+        return flags[node] & 0xff;
+    }
+
+    boolean isFalse(ColorFact fact, int node) {
+        return (flags[node] & (1 << fact.index)) != 0;
+    }
+
+    boolean isTrue(ColorFact fact, int node) {
+        return (flags[node] & (0x100 << fact.index)) != 0;
+    }
+
+    void markTrue(ColorFact fact, IndexSet nodes) {
+        for (int position = 0; position < nodes.size(); position++) {
+            int node = nodes.getMember(position);
+            flags[node] |= (char) (0x100 << fact.index);
+            nodesWithTrueFacts.add(node);
+        }
+    }
+
+    void clearTrueFacts() {
+        for (int index = 0; index < nodesWithTrueFacts.size(); index++) {
+            flags[nodesWithTrueFacts.getInt(index)] &= (char) 0xff;
+        }
+        nodesWithTrueFacts.clear();
+    }
+
+    void setKnownFalse(ColorFact fact, IndexSet nodes, boolean isKnown) {
+        for (int position = 0; position < nodes.size(); position++) {
+            setFlag(nodes.getMember(position), 1 << fact.index, isKnown);
+        }
+    }
+
+    void setAllKnownFalse(ColorFact fact, boolean isKnown) {
+        for (int node = 0; node < flags.length; node++) {
+            setFlag(node, 1 << fact.index, isKnown);
+        }
+    }
+
+    private void setFlag(int node, int flag, boolean isSet) {
+        flags[node] = (char) (isSet ? flags[node] | flag : flags[node] & ~flag);
+    }
+}
