@@ -6,86 +6,112 @@ import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Step;
-import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import io.interlock.core.prover.topology.IndexSet;
 import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Selects, from the support of a proof, the readings that tell an operator why the command is safe. */
 record BasisFactory(TopologyState state, ReasonTexts texts) {
     private static final int MAX_DEVICES_PER_READING = 3;
+    private static final Comparator<Map.Entry<ReasonCode, IntList>> BY_KEY_COUNT =
+            Comparator.comparingInt(entry -> entry.getValue().size());
 
     PermitBasis explainApproval(Verdict.Approval approval, PermitBasis.@Nullable Waiver waiver) {
-        GridModel model = state.getModel();
-        IntSet knownPoints = new IntOpenHashSet();
-        IntSet significantPoints = new IntLinkedOpenHashSet();
-        List<Map.Entry<ReasonCode, Support>> supports =
-                new ArrayList<>(approval.authorization().getSupports().entrySet());
-        // The smallest proof is the most specific one.
-        supports.sort(
-                Comparator.comparingInt(entry -> entry.getValue().getKeys().size()));
-        for (Map.Entry<ReasonCode, Support> entry : supports) {
-            entry.getValue().getKeys().forEach(key -> {
-                if (key < model.getPoints().size() && !state.getReading(key).isUnknown()) {
-                    knownPoints.add(key);
-                    // This rule reads all bays of a busbar only to see that they are known.
-                    if (entry.getKey() != ReasonCode.DISCONNECTOR_IN_TRAVEL && isOpenBoundary(key)) {
-                        significantPoints.add(key);
-                    }
-                }
-            });
-            approval.proofs()
-                    .getOrDefault(entry.getKey(), List.of())
-                    .forEach(step -> addPathPoints(step, significantPoints));
-        }
-        significantPoints.removeIf(point -> !knownPoints.contains(point));
+        IndexSet knownPoints = state.borrowPointSet();
+        IntList significantPoints = collectPoints(approval, knownPoints);
+        int readingCount = knownPoints.size();
+        long ageMs = texts.getMaxAgeMs(knownPoints);
+        IndexSet distinctPoints = state.borrowPointSet();
+        significantPoints.forEach(distinctPoints::add);
         List<PermitBasis.KnownReading> readings = new ArrayList<>();
-        List<String> clauses = new ArrayList<>();
-        for (Reading reading : List.of(Reading.OPEN, Reading.CLOSED, Reading.LIVE)) {
-            IntList points = new IntArrayList(significantPoints);
-            points.removeIf(point -> state.getReading(point) != reading);
-            if (!points.isEmpty()) {
-                IntList named = points.subList(0, Math.min(points.size(), MAX_DEVICES_PER_READING));
-                named.forEach(point -> readings.add(texts.createKnownReading(point)));
-                clauses.add(texts.describePoints(named, points.size() - named.size())
-                        + (points.size() == 1 ? " was " : " were ")
-                        + reading.name().toLowerCase(Locale.ROOT));
+        StringBuilder clauses = new StringBuilder(256);
+        describeReadings(distinctPoints, Reading.OPEN, "open", readings, clauses);
+        describeReadings(distinctPoints, Reading.CLOSED, "closed", readings, clauses);
+        describeReadings(distinctPoints, Reading.LIVE, "live", readings, clauses);
+        return new PermitBasis(
+                texts.formatBasis(clauses.toString(), ageMs, waiver), List.copyOf(readings), readingCount);
+    }
+
+    /** Adds the known points of all supports to {@code knownPoints}, and returns the significant ones, with repetitions. */
+    private IntList collectPoints(Verdict.Approval approval, IndexSet knownPoints) {
+        List<Map.Entry<ReasonCode, IntList>> supports = new ArrayList<>();
+        approval.authorization().getSupports().forEach((rule, support) -> {
+            IntList keys = support.getKeys();
+            if (!keys.isEmpty()) {
+                supports.add(Map.entry(rule, keys));
+            }
+        });
+        // The smallest proof is the most specific one.
+        supports.sort(BY_KEY_COUNT);
+        IntList points = new IntArrayList(64);
+        for (Map.Entry<ReasonCode, IntList> support : supports) {
+            // This rule reads all bays of a busbar only to see that they are known.
+            addKeys(
+                    support.getValue(),
+                    knownPoints,
+                    support.getKey() == ReasonCode.DISCONNECTOR_IN_TRAVEL ? null : points);
+            approval.proofs().getOrDefault(support.getKey(), List.of()).forEach(step -> addPathPoints(step, points));
+        }
+        points.removeIf(point -> !knownPoints.contains(point));
+        return points;
+    }
+
+    private void addKeys(IntList keys, IndexSet knownPoints, @Nullable IntList openBoundaries) {
+        int pointCount = state.getNodeKey(0);
+        for (int index = 0; index < keys.size(); index++) {
+            int key = keys.getInt(index);
+            if (key < pointCount && !state.getReading(key).isUnknown()) {
+                knownPoints.add(key);
+                if (openBoundaries != null && isOpenBoundary(key)) {
+                    openBoundaries.add(key);
+                }
             }
         }
-        return new PermitBasis(
-                texts.formatBasis(clauses, knownPoints, waiver), List.copyOf(readings), knownPoints.size());
+    }
+
+    private void describeReadings(
+            IndexSet points,
+            Reading reading,
+            String value,
+            List<PermitBasis.KnownReading> readings,
+            StringBuilder clauses) {
+        List<String> names = new ArrayList<>(MAX_DEVICES_PER_READING);
+        int count = 0;
+        for (int position = 0; position < points.size(); position++) {
+            int point = points.getMember(position);
+            if (state.getReading(point) == reading && count++ < MAX_DEVICES_PER_READING) {
+                readings.add(texts.createKnownReading(point));
+                names.add(state.getModel().describePoint(point));
+            }
+        }
+        if (count > 0) {
+            ReasonTexts.appendItems(clauses.append(clauses.isEmpty() ? "" : "; "), names, count - names.size());
+            clauses.append(count == 1 ? " was " : " were ").append(value);
+        }
     }
 
     private boolean isOpenBoundary(int point) {
-        return state.getReading(point) == Reading.OPEN
-                && state.getModel().getNode2(point) != IdIndex.ABSENT
-                && state.getOutstanding(point).isEmpty();
+        return state.getStatus(point) == 0 && state.getModel().getNode2(point) != IdIndex.ABSENT;
     }
 
     /** Adds the breakers and the sensor of a path. */
-    private void addPathPoints(Step step, IntSet points) {
+    private void addPathPoints(Step step, IntList points) {
         GridModel model = state.getModel();
         Adjacency adjacency = model.getAdjacency();
         if (step instanceof Step.Path(Atom atom, IntList edges) && atom.frame().mode() != Mode.POSSIBLE) {
-            boolean hasBreaker = edges.intStream().anyMatch(edge -> adjacency.getKind(edge) == EdgeKind.BREAKER);
-            edges.forEach(edge -> {
-                if (adjacency.getKind(edge) == (hasBreaker ? EdgeKind.BREAKER : EdgeKind.ISOLATOR)) {
-                    points.add(adjacency.getElement(edge));
-                }
-            });
+            if (!addSwitches(edges, EdgeKind.BREAKER, points)) {
+                addSwitches(edges, EdgeKind.ISOLATOR, points);
+            }
             model.getShuntPoints(edges.isEmpty() ? atom.start() : adjacency.getTarget(edges.getInt(edges.size() - 1)))
                     .forEach(point -> {
                         if (!model.isSwitch(point)) {
@@ -93,5 +119,17 @@ record BasisFactory(TopologyState state, ReasonTexts texts) {
                         }
                     });
         }
+    }
+
+    /** Returns whether any of {@code edges} has {@code kind}. */
+    private boolean addSwitches(IntList edges, EdgeKind kind, IntList points) {
+        Adjacency adjacency = state.getModel().getAdjacency();
+        int previousSize = points.size();
+        for (int index = 0; index < edges.size(); index++) {
+            if (adjacency.getKind(edges.getInt(index)) == kind) {
+                points.add(adjacency.getElement(edges.getInt(index)));
+            }
+        }
+        return points.size() > previousSize;
     }
 }

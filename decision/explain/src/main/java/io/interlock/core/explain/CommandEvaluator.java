@@ -124,6 +124,7 @@ public final class CommandEvaluator {
         }
         // Beside a certain refusal, an undecided finding says nothing.
         if (loggedProofs == null
+                && reasons.size() > 1
                 && reasons.stream().anyMatch(reason -> reason.mode() == RuleMode.LOCKED && !reason.undecided())) {
             reasons.removeIf(Reason::undecided);
         }
@@ -256,6 +257,9 @@ public final class CommandEvaluator {
     }
 
     private static List<Verdict.Preemption> listPreemptions(List<Claim> conflicts, ProofSearch search) {
+        if (conflicts.isEmpty()) {
+            return List.of();
+        }
         Map<String, Verdict.Preemption> preemptions = new TreeMap<>();
         for (Claim claim : conflicts) {
             String permitId = requireNonNull(claim.permit()).permitId();

@@ -1,6 +1,7 @@
 package io.interlock.core.explain;
 
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The texts of reasons, with stable keys and named parameters. Parameter values are inserted verbatim. */
 enum MessageTemplate {
@@ -49,27 +50,29 @@ enum MessageTemplate {
             "Warning: this opening may remove an earth from {target}. Unknown readings leave that undetermined.{details}"),
     OVERDUE_NOTE(
             "Permit {permit}, which {holder} holds to {command}, is past its operating window and still in doubt. It no longer blocks an opening."),
-    FURTHER_ITEMS("{items} and {count} more");
+    FURTHER_ITEMS(" and {count} more");
 
-    private final String text;
+    /** Literal text at the even indices, and a parameter name at each odd one. */
+    @SuppressWarnings("ImmutableEnumChecker") // It is never written or exposed.
+    private final String[] parts;
 
     MessageTemplate(String text) {
-        this.text = text;
+        parts = Stream.of(text.split("[{}]", -1)).map(String::intern).toArray(String[]::new);
     }
 
     String formatText(Map<String, String> parameters) {
-        StringBuilder result = new StringBuilder(text.length() + 128);
-        int end = 0;
-        for (int start = text.indexOf('{'); start >= 0; start = text.indexOf('{', end)) {
-            result.append(text, end, start);
-            end = text.indexOf('}', start) + 1;
-            String key = text.substring(start + 1, end - 1);
-            String value = parameters.get(key);
+        String[] values = parts.clone();
+        for (int index = 1; index < parts.length; index += 2) {
+            String value = parameters.get(parts[index]);
             if (value == null) {
-                throw new IllegalArgumentException("template " + this + " requires parameter '" + key + "'");
+                throw new IllegalArgumentException("template " + this + " requires parameter '" + parts[index] + "'");
             }
-            result.append(value);
+            values[index] = value;
         }
-        return result.append(text, end, text.length()).toString();
+        return values.length == 1 ? values[0] : String.join("", values);
+    }
+
+    boolean hasParameters() {
+        return parts.length > 1;
     }
 }

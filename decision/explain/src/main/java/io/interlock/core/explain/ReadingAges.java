@@ -5,6 +5,6 @@ package io.interlock.core.explain;
 public interface ReadingAges {
     ReadingAges UNAVAILABLE = point -> -1;
 
-    /** Returns the age of the latest report of {@code point}, or a negative value if there is none. */
+    /** Returns the age of the latest report of the station of {@code point}, or a negative value if there is none. */
     long getAgeMs(int point);
 }

@@ -39,6 +39,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -98,6 +99,7 @@ final class ReasonFactory {
         if ((rule == ReasonCode.EARTH_ENERGIZED || rule == ReasonCode.EARTH_NOT_ISOLATED)
                 && movement.isEarthing()
                 && solution instanceof Solution.Witness witness
+                && !witness.activePoints().isEmpty()
                 && !witness.activePoints().intStream().allMatch(model::isSwitch)) {
             // An unknown switch on a path to a source says more than an unknown sensor.
             Frame frame = movement.getFrameBefore()
@@ -143,20 +145,18 @@ final class ReasonFactory {
                             .defineViolation(movement, new RuleScope(model, new IntOpenHashSet(nodes), IdIndex.ABSENT)),
                     claim.facts());
         }
-        List<String> loads = nodes.intStream()
-                .flatMap(node -> Rules.getLoads(model, rule, node).intStream())
-                .sorted()
-                .mapToObj(model.getLoads()::getId)
-                .toList();
-        Evidence evidence = nodes.intStream()
-                .limit(1)
-                .mapToObj(node -> path.endAtLoad(
-                        path.traceToNodes(View.CONDUCTING, IntList.of(node)),
-                        node,
-                        Rules.getLoads(model, rule, node).getInt(0)))
-                .findFirst()
-                .orElse(Evidence.NONE);
-        return ViolationDetail.describeLoads(rule, evidence, loads);
+        if (nodes.isEmpty()) {
+            return ViolationDetail.describeLoads(rule, Evidence.NONE, List.of());
+        }
+        IntList indices = new IntArrayList();
+        nodes.forEach(node -> indices.addAll(Rules.getLoads(model, rule, node)));
+        int nearest = nodes.iterator().nextInt();
+        Evidence evidence =
+                path.endAtLoad(path.traceToNodes(View.CONDUCTING, IntList.of(nearest)), nearest, indices.getInt(0));
+        indices.unstableSort(null);
+        String[] ids = new String[indices.size()];
+        Arrays.setAll(ids, index -> model.getLoads().getId(indices.getInt(index)));
+        return ViolationDetail.describeLoads(rule, evidence, List.of(ids));
     }
 
     /** Gives a reason for each of the nearest holds that are violated in one world; for one only, unless that is certain. */

@@ -10,9 +10,11 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Hold;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
+import io.interlock.core.prover.topology.IndexSet;
 import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -70,9 +72,9 @@ final class ReasonTexts {
     }
 
     List<Reference> listReferences(IntList points) {
-        return points.intStream()
-                .mapToObj(point -> Reference.ofPoint(model, point))
-                .toList();
+        List<Reference> references = new ArrayList<>(points.size());
+        points.forEach(point -> references.add(Reference.ofPoint(model, point)));
+        return references;
     }
 
     String describeCause(int point) {
@@ -112,8 +114,18 @@ final class ReasonTexts {
         return state.getReading(device) == Reading.CLOSED;
     }
 
-    String describePoints(IntList points, int furtherCount) {
-        return joinItems(points.intStream().mapToObj(model::describePoint).toList(), furtherCount);
+    /** All points of a station have one age, and a proof reads them mostly in sequence. */
+    long getMaxAgeMs(IndexSet points) {
+        long maxAgeMs = -1;
+        int previousStation = IdIndex.ABSENT;
+        for (int position = 0; position < points.size(); position++) {
+            int point = points.getMember(position);
+            if (model.getPointStation(point) != previousStation) {
+                previousStation = model.getPointStation(point);
+                maxAgeMs = Math.max(maxAgeMs, ages.getAgeMs(point));
+            }
+        }
+        return maxAgeMs;
     }
 
     PermitBasis.KnownReading createKnownReading(int point) {
@@ -121,22 +133,22 @@ final class ReasonTexts {
         return new PermitBasis.KnownReading(device.device(), device.station(), device.cause(), device.ageMs());
     }
 
-    /** Returns the sentence for a permit whose proof relies on {@code knownPoints}, of which {@code clauses} name some. */
-    String formatBasis(List<String> clauses, IntSet knownPoints, PermitBasis.@Nullable Waiver waiver) {
+    /** Returns the sentence for a permit whose proof relies on readings up to {@code ageMs} old, of which {@code clauses} name some. */
+    String formatBasis(String clauses, long ageMs, PermitBasis.@Nullable Waiver waiver) {
         if (waiver == null) {
             return clauses.isEmpty()
                     ? MessageTemplate.NO_RULE_VIOLATED.formatText(Map.of())
-                    : formatReadings(MessageTemplate.BASIS, clauses, knownPoints);
+                    : formatReadings(MessageTemplate.BASIS, clauses, ageMs);
         }
-        String rules = joinItems(waiver.codes().stream().map(ReasonCode::name).toList(), 0);
+        String rules = joinItems(waiver.codes().stream().map(ReasonCode::name).toList());
         return MessageTemplate.OVERRIDE_BASIS.formatText(Map.of("override", waiver.overrideId(), "rules", rules))
-                + (clauses.isEmpty() ? "" : formatReadings(MessageTemplate.OTHER_RULES_BASIS, clauses, knownPoints));
+                + (clauses.isEmpty() ? "" : formatReadings(MessageTemplate.OTHER_RULES_BASIS, clauses, ageMs));
     }
 
-    private String formatReadings(MessageTemplate template, List<String> clauses, IntSet knownPoints) {
-        long ageMs = knownPoints.intStream().mapToLong(ages::getAgeMs).max().orElseThrow();
-        return template.formatText(Map.of(
-                "readings", String.join("; ", clauses), "age", ageMs < 0 ? "" : ", " + formatAge(ageMs) + " old"));
+    private String formatReadings(MessageTemplate template, String clauses, long ageMs) {
+
+        return template.formatText(
+                Map.of("readings", clauses, "age", ageMs < 0 ? "" : ", " + formatAge(ageMs) + " old"));
     }
 
     private static String formatAge(long ageMs) {
@@ -146,18 +158,23 @@ final class ReasonTexts {
         return ageMs / 1000 + "." + ageMs % 1000 / 100 + " s";
     }
 
-    /** Returns "a, b and c", or "a, b and 3 more". */
-    static String joinItems(List<String> items, int furtherCount) {
-        return furtherCount > 0 || items.size() < 2
-                ? appendCount(String.join(", ", items), furtherCount)
-                : String.join(", ", items.subList(0, items.size() - 1)) + " and " + items.getLast();
+    static String joinItems(List<String> items) {
+        return items.size() == 1
+                ? items.getFirst()
+                : appendItems(new StringBuilder(), items, 0).toString();
     }
 
-    /** Appends the number of further items, if there are any. */
-    static String appendCount(String items, int furtherCount) {
-        return furtherCount <= 0
-                ? items
-                : MessageTemplate.FURTHER_ITEMS.formatText(
-                        Map.of("items", items, "count", Integer.toString(furtherCount)));
+    /** Appends "a, b and c", or "a, b and 3 more". */
+    static StringBuilder appendItems(StringBuilder text, List<String> items, int furtherCount) {
+        for (int index = 0; index < items.size(); index++) {
+            if (index > 0) {
+                text.append(index == items.size() - 1 && furtherCount == 0 ? " and " : ", ");
+            }
+            text.append(items.get(index));
+        }
+        return furtherCount == 0
+                ? text
+                : text.append(
+                        MessageTemplate.FURTHER_ITEMS.formatText(Map.of("count", Integer.toString(furtherCount))));
     }
 }

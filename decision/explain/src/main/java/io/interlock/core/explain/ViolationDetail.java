@@ -17,11 +17,11 @@ import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** The parts of a reason that differ by rule. */
 record ViolationDetail(ReasonClause finding, Evidence evidence, List<String> loads) {
@@ -37,11 +37,11 @@ record ViolationDetail(ReasonClause finding, Evidence evidence, List<String> loa
 
     /** Fills {@code template}, which may name no target. */
     static ReasonClause describeTargets(MessageTemplate template, List<Reference> targets) {
-        String names = targets.isEmpty()
-                ? "equipment beyond the uncertain devices"
-                : ReasonTexts.joinItems(targets.stream().map(Reference::text).toList(), 0);
-        String clause = template.formatText(Map.of("target", names));
-        return ReasonClause.of(clause, clause.contains(names) ? targets : List.of());
+        List<String> names = new ArrayList<>(targets.size());
+        targets.forEach(target -> names.add(target.text()));
+        String text = targets.isEmpty() ? "equipment beyond the uncertain devices" : ReasonTexts.joinItems(names);
+        return ReasonClause.of(
+                template.formatText(Map.of("target", text)), template.hasParameters() ? targets : List.of());
     }
 
     /** Names the load at the end of {@code evidence}, and counts all {@code loads}. */
@@ -114,14 +114,8 @@ record ViolationDetail(ReasonClause finding, Evidence evidence, List<String> loa
         Evidence first = tracePath.apply(firstFrame);
         IntList devices = new IntArrayList();
         Frame frame = firstFrame;
-        for (Evidence evidence = first;
-                evidence.switches().intStream().filter(canSeparate).allMatch(texts::readsClosed);
-                evidence = tracePath.apply(frame)) {
-            int device = evidence.switches()
-                    .intStream()
-                    .filter(canSeparate)
-                    .findFirst()
-                    .orElse(IdIndex.ABSENT);
+        for (Evidence evidence = first; ; evidence = tracePath.apply(frame)) {
+            int device = findSeparator(evidence.switches(), canSeparate, texts);
             if (device == IdIndex.ABSENT || (devices.add(device) && devices.size() == MAX_NAMED_SWITCHES)) {
                 break;
             }
@@ -132,15 +126,31 @@ record ViolationDetail(ReasonClause finding, Evidence evidence, List<String> loa
                 : new ViolationDetail(withSwitches, texts.listReferences(devices), first);
     }
 
+    /** Returns the first of {@code switches} that {@code canSeparate}, or {@link IdIndex#ABSENT} unless all those read CLOSED. */
+    private static int findSeparator(IntList switches, IntPredicate canSeparate, ReasonTexts texts) {
+        int separator = IdIndex.ABSENT;
+        for (int index = switches.size() - 1; index >= 0; index--) {
+            if (canSeparate.test(switches.getInt(index))) {
+                separator = switches.getInt(index);
+                if (!texts.readsClosed(separator)) {
+                    return IdIndex.ABSENT;
+                }
+            }
+        }
+        return separator;
+    }
+
     /** Names the closed breaker at a terminal of a disconnector, if it is the only one there. */
     private ViolationDetail withSeriesBreaker(GridModel model, SwitchMovement movement, ReasonTexts texts) {
         Adjacency adjacency = model.getAdjacency();
-        IntList breakers = IntArrayList.toList(movement.getTerminals()
-                .intStream()
-                .flatMap(node -> IntStream.range(adjacency.getFirstEdge(node), adjacency.getFirstEdge(node + 1)))
-                .filter(edge -> adjacency.getKind(edge) == EdgeKind.BREAKER)
-                .map(adjacency::getElement)
-                .filter(texts::readsClosed));
+        IntList breakers = new IntArrayList();
+        movement.getTerminals().forEach(node -> {
+            for (int edge = adjacency.getFirstEdge(node); edge < adjacency.getFirstEdge(node + 1); edge++) {
+                if (adjacency.getKind(edge) == EdgeKind.BREAKER && texts.readsClosed(adjacency.getElement(edge))) {
+                    breakers.add(adjacency.getElement(edge));
+                }
+            }
+        });
         if (breakers.size() != 1) {
             return this;
         }

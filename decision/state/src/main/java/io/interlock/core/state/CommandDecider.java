@@ -45,7 +45,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides commands and dispatches. */
@@ -101,9 +100,8 @@ final class CommandDecider {
         RuleOverride override = findUsableOverride(request.overrideId(), command);
         List<Reason> overriddenReasons = override == null ? List.of() : override.reasons();
         Verdict verdict = checker.checkCommand(command, overriddenReasons);
-        List<Reason> reasons = applyOverride(verdict, overriddenReasons);
-        reasons = Stream.concat(precondition.apply(command).stream(), reasons.stream())
-                .toList();
+        List<Reason> reasons = new ArrayList<>(precondition.apply(command));
+        reasons.addAll(applyOverride(verdict, overriddenReasons));
         if (reasons.isEmpty() && request.dispatch()) {
             reasons = checkDeliverability(command);
         }

@@ -18,6 +18,9 @@ final class OverrideScope {
     private OverrideScope() {}
 
     static Map<ReasonCode, IntSet> collectWaivers(GridModel model, List<Reason> approvedReasons) {
+        if (approvedReasons.isEmpty()) {
+            return Map.of();
+        }
         Map<ReasonCode, IntSet> waivers = new EnumMap<>(ReasonCode.class);
         for (Reason reason : approvedReasons) {
             waivers.computeIfAbsent(reason.code(), unused -> new IntOpenHashSet())

@@ -35,7 +35,6 @@ import io.interlock.core.state.supervision.Supervision;
 import io.interlock.core.state.table.NetworkTables;
 import io.interlock.core.state.table.TrackedPermit;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -132,11 +131,8 @@ public final class SafetyChecker {
 
     /** Returns an affected section that has changed since the permit in {@code record} was issued, or {@link IdIndex#ABSENT}. */
     int findChangedSection(PermitRecord record) {
-        return Arrays.stream(record.affectedSections().toArray())
-                .filter(section -> tables.grid().getSectionVersion(section)
-                        > record.permit().networkVersion())
-                .findFirst()
-                .orElse(IdIndex.ABSENT);
+        long issueVersion = record.permit().networkVersion();
+        return record.affectedSections().findFirst(section -> tables.grid().getSectionVersion(section) > issueVersion);
     }
 
     EncodedProof encodeProof(Verdict.Approval approval) {

@@ -17,15 +17,16 @@ import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.io.ByteArrayOutputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of the proofs of one command, as variable-length integers. Nothing here is trusted: the kernel checks
@@ -35,6 +36,7 @@ import java.util.stream.IntStream;
 @SuppressWarnings("EnumOrdinal") // A test pins the encoding.
 public final class ProofCodec {
     private static final int FORMAT = 1;
+    private static final int MAX_BYTES_PER_INT = 5;
     private static final int CONTRADICTION = 0;
     private static final int PATH = 1;
     private static final int CUT_FROM_START = 2;
@@ -51,13 +53,28 @@ public final class ProofCodec {
 
     /** Nodes and points are stored relative to those of {@code movement}, so that most take one byte. */
     public static byte[] encodeProofs(GridModel model, SwitchMovement movement, Map<ReasonCode, List<Step>> proofs) {
-        Encoder encoder = new Encoder(new ByteArrayOutputStream(128), model.getAdjacency(), movement);
-        encoder.writeInts(FORMAT);
+        Encoder encoder = new Encoder(new IntArrayList(128), model.getAdjacency(), movement);
+        encoder.writeInt(FORMAT);
         proofs.forEach((rule, steps) -> {
-            encoder.writeInts(rule.ordinal(), steps.size());
+            encoder.writeInt(rule.ordinal());
+            encoder.writeInt(steps.size());
             steps.forEach(encoder::writeStep);
         });
-        return encoder.output().toByteArray();
+        return encodeInts(encoder.output());
+    }
+
+    /** Zigzag coding, with seven bits in each byte. */
+    private static byte[] encodeInts(IntArrayList values) {
+        byte[] bytes = new byte[MAX_BYTES_PER_INT * values.size()];
+        int length = 0;
+        for (int index = 0; index < values.size(); index++) {
+            int bits = (values.getInt(index) << 1) ^ (values.getInt(index) >> 31);
+            for (; (bits & ~0x7f) != 0; bits >>>= 7) {
+                bytes[length++] = (byte) (bits | 0x80);
+            }
+            bytes[length++] = (byte) bits;
+        }
+        return Arrays.copyOf(bytes, length);
     }
 
     /** Returns no proof at all if {@code bytes} are malformed. */
@@ -79,16 +96,17 @@ public final class ProofCodec {
         }
     }
 
-    private record Encoder(ByteArrayOutputStream output, Adjacency adjacency, SwitchMovement origin) {
+    private record Encoder(IntArrayList output, Adjacency adjacency, SwitchMovement origin) {
         void writeStep(Step step) {
             switch (step) {
-                case Step.Contradiction() -> writeInts(CONTRADICTION);
+                case Step.Contradiction() -> writeInt(CONTRADICTION);
                 case Step.Path(Atom atom, IntList edges) -> {
                     writeAtom(PATH, atom);
-                    writeInts(edges.size());
+                    writeInt(edges.size());
                     int node = atom.start();
-                    for (int edge : edges.toIntArray()) {
-                        writeInts(edge - adjacency.getFirstEdge(node));
+                    for (int index = 0; index < edges.size(); index++) {
+                        int edge = edges.getInt(index);
+                        writeInt(edge - adjacency.getFirstEdge(node));
                         node = adjacency.getTarget(edge);
                     }
                 }
@@ -96,20 +114,23 @@ public final class ProofCodec {
                     writeAtom(isFromTarget ? CUT_FROM_TARGET : CUT_FROM_START, atom);
                 case Step.Enumeration(Domain domain, boolean isGridWide) -> {
                     writeDomain(ENUMERATION, domain);
-                    writeInts(isGridWide ? 1 : 0);
+                    writeInt(isGridWide ? 1 : 0);
                 }
                 case Step.Instances(Domain domain, IntList nodes) -> {
                     writeDomain(INSTANCES, domain);
-                    writeInts(nodes.size());
-                    writeInts(nodes.toIntArray());
+                    writeInt(nodes.size());
+                    nodes.forEach(this::writeInt);
                 }
                 case Step.DisjunctionSplit(IntList indices) -> writeList(DISJUNCTION_SPLIT, indices);
                 case Step.UnknownValues(IntSet activePoints) -> writeList(UNKNOWN_VALUES, activePoints);
                 case Step.BlockedPath(Step.Cut cut) -> {
                     writeAtom(BLOCKED_PATH, cut.atom());
-                    writeInts(cut.isFromTarget() ? 1 : 0);
+                    writeInt(cut.isFromTarget() ? 1 : 0);
                 }
-                case Step.PointSplit(int point) -> writeInts(POINT_SPLIT, point - origin.device());
+                case Step.PointSplit(int point) -> {
+                    writeInt(POINT_SPLIT);
+                    writeInt(point - origin.device());
+                }
                 case Step.AtomSplit(Atom atom) -> writeAtom(ATOM_SPLIT, atom);
                 case Step.PermitPositions unused ->
                     throw new IllegalArgumentException("a proof that a rule holds cannot select permit positions");
@@ -117,46 +138,51 @@ public final class ProofCodec {
         }
 
         void writeList(int stepType, IntCollection values) {
-            writeInts(stepType, values.size());
-            writeInts(values.toIntArray());
+            writeInt(stepType);
+            writeInt(values.size());
+            values.iterator().forEachRemaining(this::writeInt);
         }
 
         void writeDomain(int stepType, Domain domain) {
             writeFrame(stepType, domain.frame());
-            writeInts(domain.start() - origin.node1(), domain.feature(), domain.barrierFeatures());
+            writeInt(domain.start() - origin.node1());
+            writeInt(domain.feature());
+            writeInt(domain.barrierFeatures());
         }
 
         void writeAtom(int stepType, Atom atom) {
             writeFrame(stepType, atom.frame());
-            writeInts(atom.start() - origin.node1(), atom.features());
+            writeInt(atom.start() - origin.node1());
+            writeInt(atom.features());
             if (atom.isConnection()) {
-                writeInts(atom.target() - origin.node1());
+                writeInt(atom.target() - origin.node1());
             } else if (atom.ignoredNodes() == null) {
-                writeInts(-1);
+                writeInt(-1);
             } else {
-                writeInts(atom.ignoredNodes().size());
-                atom.ignoredNodes().forEach(node -> writeInts(node - origin.node1()));
+                writeInt(atom.ignoredNodes().size());
+                atom.ignoredNodes().forEach(node -> writeInt(node - origin.node1()));
             }
         }
 
         void writeFrame(int stepType, Frame frame) {
-            IntList positions = new IntArrayList(2);
-            for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
-                positions.add(0, 2 * (position.device() - origin.device()) + (position.isClosed() ? 1 : 0));
-            }
-            writeInts(stepType, frame.view().ordinal(), frame.mode().ordinal(), positions.size());
-            writeInts(positions.toIntArray());
+            writeInt(stepType);
+            writeInt(frame.view().ordinal());
+            writeInt(frame.mode().ordinal());
+            writePositions(frame.positions(), 0);
         }
 
-        /** Zigzag coding, with seven bits in each byte. */
-        void writeInts(int... values) {
-            for (int value : values) {
-                int bits = (value << 1) ^ (value >> 31);
-                for (; (bits & ~0x7f) != 0; bits >>>= 7) {
-                    output.write(bits | 0x80);
-                }
-                output.write(bits);
+        /** Writes the length of the list, which has {@code index} entries before {@code position}, and the entries from its end. */
+        void writePositions(Frame.@Nullable FixedPosition position, int index) {
+            if (position == null) {
+                writeInt(index);
+            } else {
+                writePositions(position.next(), index + 1);
+                writeInt(2 * (position.device() - origin.device()) + (position.isClosed() ? 1 : 0));
             }
+        }
+
+        void writeInt(int value) {
+            output.add(value);
         }
     }
 
