@@ -109,7 +109,7 @@ public final class CommandEvaluator {
         }
         Prover prover = loggedProofs == null
                 ? state.getProofCache().createProver(request.command(), search)
-                : claim -> selectProof(claim, search, loggedProofs);
+                : new LoggedProver(search, loggedProofs);
 
         Judgment judgment = state.getKernel().judgeCommand(request, prover);
         ReasonFactory factory = new ReasonFactory(state, movement, texts, search);
@@ -204,10 +204,18 @@ public final class CommandEvaluator {
     }
 
     /** Proofs of overrides and of the absence of conflicts are not logged, so {@code search} finds them again. */
-    private static List<Step> selectProof(Claim claim, ProofSearch search, Map<ReasonCode, List<Step>> proofs) {
-        return claim.kind() == Claim.Kind.COMMAND_PASSES
-                ? proofs.getOrDefault(claim.rule(), List.of())
-                : search.findProof(claim);
+    private record LoggedProver(ProofSearch search, Map<ReasonCode, List<Step>> proofs) implements Prover {
+        @Override
+        public List<Step> findProof(Claim claim) {
+            return claim.kind() == Claim.Kind.COMMAND_PASSES
+                    ? proofs.getOrDefault(claim.rule(), List.of())
+                    : search.findProof(claim);
+        }
+
+        @Override
+        public int getRegionStepLimit(Claim conflict, SwitchMovement command) {
+            return search.getRegionStepLimit(conflict, command);
+        }
     }
 
     private @Nullable Reason findBlockingConflict(

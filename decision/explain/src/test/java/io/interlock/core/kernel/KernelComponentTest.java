@@ -1,7 +1,6 @@
 package io.interlock.core.kernel;
 
 import static io.interlock.core.api.ReasonCode.DISCONNECTOR_IN_TRAVEL;
-import static io.interlock.core.api.ReasonCode.DISCONNECTOR_UNDER_LOAD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +37,7 @@ import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -63,36 +63,60 @@ class KernelComponentTest {
                         .toList();
         for (Obligation proven : obligations) {
             SupportCache cache = new SupportCache(model);
-            cache.putSupport(proven.permit.command(), proven.category.getNumber(), new Support(new Support.Recorder()));
+            cache.putSupport(proven, new Support(new Support.Recorder()));
 
             assertThat(obligations)
                     .allSatisfy(other -> assertThat(cache.findSupport(other, facts) != null)
-                            .isEqualTo(other.permit.equals(proven.permit)
-                                    && other.category.rule() == proven.category.rule()
-                                    && other.category.isAdjacent() == proven.category.isAdjacent()));
+                            .isEqualTo(other.permit().equals(proven.permit())
+                                    && other.category().rule()
+                                            == proven.category().rule()
+                                    && other.category().isAdjacent()
+                                            == proven.category().isAdjacent()));
         }
     }
 
     @Test
     void watchesOnlyASupportThatAgreesWithTheCurrentReadings() {
-        Facts opened = facts.withStatus(device, 0);
+        int earth = model.getPoints().requireIndex("E");
         Support.Recorder recorder = new Support.Recorder();
-        assertThat(opened.withRecorder(recorder).getStatus(device)).isZero();
+        assertThat(facts.withStatus(earth, 0).withRecorder(recorder).getStatus(earth))
+                .isZero();
         SupportCache cache = new SupportCache(model);
-        cache.putRuleSupport(close, DISCONNECTOR_UNDER_LOAD, new Support(recorder));
+        listObligations(close).forEach(obligation -> cache.putSupport(obligation, new Support(recorder)));
+        state.putOutstanding(createPermit(close));
         PermitIndex index = new PermitIndex(state, scenario.getModes(), cache);
+        ClaimChecker checker = new ClaimChecker(claim -> List.of(), new Traversal(model, new WorkMeter()));
 
-        assertThat(listObligations(close)).allSatisfy(obligation -> {
-            assertThat(index.adoptSupport(obligation, opened))
-                    .isEqualTo(obligation.category.rule() == DISCONNECTOR_UNDER_LOAD);
-            assertThat(obligation.support).isNull();
-        });
+        for (Reading reading : List.of(Reading.CLOSED, Reading.OPEN, Reading.CLOSED)) {
+            state.setReading(earth, reading);
+            index.applyChanges(checker);
+
+            assertThat(index.getWatchers(earth).contains(device)).isEqualTo(reading == Reading.OPEN);
+            assertThat(index.getUnprovenGroups().containsKey(device)).isEqualTo(reading == Reading.CLOSED);
+        }
+    }
+
+    @Test
+    void evictsOnlyTheSupportsOfCommandsWithoutAPermit() {
+        Obligation obligation = listObligations(close).getFirst();
+        SupportCache cache = new SupportCache(model);
+        cache.putSupport(obligation, new Support(new Support.Recorder()));
+        Runnable sweep =
+                () -> IntStream.range(0, 4_096).forEach(count -> cache.putRuleSupports(close, Map.of(), state));
+
+        state.putOutstanding(obligation.permit());
+        sweep.run();
+        assertThat(cache.findSupport(obligation, facts)).isNotNull();
+
+        state.removeOutstanding(device, obligation.permit().permitId());
+        sweep.run();
+        assertThat(cache.findSupport(obligation, facts)).isNull();
     }
 
     @Test
     void alwaysProtectsACloseFromLoadingAnAdjacentDisconnectorOnRetainedReadings() {
         assertThat(listObligations(close))
-                .map(obligation -> obligation.category)
+                .map(obligation -> obligation.category())
                 .filteredOn(category -> category.rule() == DISCONNECTOR_IN_TRAVEL
                         && category.getCondition(true, false) == Condition.ALWAYS)
                 .containsExactly(new Category(
@@ -254,8 +278,8 @@ class KernelComponentTest {
 
     private List<Obligation> listObligations(Command command) {
         SwitchMovement movement = SwitchMovement.of(model, command);
-        return Category.listCategories(movement, Phase.DISPATCHED, model).stream()
-                .map(category -> new Obligation(createPermit(command), movement, category))
+        return ExposureTable.listRows(movement, Phase.DISPATCHED, model).stream()
+                .map(row -> new Obligation(createPermit(command), movement, row.category(), row.groupMask()))
                 .toList();
     }
 }

@@ -1,11 +1,7 @@
 package io.interlock.core.kernel;
 
 import io.interlock.core.api.ReasonCode;
-import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
-import io.interlock.core.kernel.rules.RuleScope;
-import io.interlock.core.kernel.rules.Rules;
-import io.interlock.core.model.GridModel;
 import io.interlock.core.model.SwitchKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,26 +22,21 @@ record Category(
         REMOVES_BYPASS_OR_SUPPLY
     }
 
-    /** Lists the categories that can count for a permit of {@code movement} in {@code phase}, whatever the modes are. */
-    static List<Category> listCategories(SwitchMovement movement, Phase phase, GridModel model) {
+    /** Lists the categories of all permits. An ISSUED permit is protected only on its retained readings. */
+    static List<Category> listAll() {
         List<Category> categories = new ArrayList<>();
         for (ReasonCode rule : ReasonCode.CHECKED_CODES) {
-            if (Rules.getRule(rule)
-                    .defineViolation(movement, RuleScope.of(model))
-                    .isConstant(false)) {
-                continue;
-            }
-            for (int flags = 0; flags < (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL ? 4 : 2); flags++) {
-                categories.add(
-                        new Category(rule, flags > 1, flags % 2 > 0, phase, movement.kind(), movement.isClose()));
+            for (Phase phase : Phase.values()) {
+                for (SwitchKind kind : SwitchKind.values()) {
+                    for (int flags = 0; flags < (rule == ReasonCode.DISCONNECTOR_IN_TRAVEL ? 8 : 4); flags++) {
+                        categories.add(
+                                new Category(rule, (flags & 4) != 0, (flags & 2) != 0, phase, kind, (flags & 1) != 0));
+                    }
+                }
             }
         }
-        return categories.stream().filter(Category::countsForAnyCommand).toList();
-    }
-
-    private boolean countsForAnyCommand() {
-        List<Condition> row = List.of(getCondition(true, false), getCondition(false, false), getCondition(false, true));
-        return (isRetained || phase != Phase.ISSUED) && !row.stream().allMatch(Condition.NEVER::equals);
+        categories.removeIf(category -> category.phase == Phase.ISSUED && !category.isRetained);
+        return categories;
     }
 
     /** Returns a number that is distinct for the categories of one permit. Its lowest bit is {@code isRetained}. */
@@ -60,7 +51,9 @@ record Category(
         } else if (isRetained != (phase == Phase.ISSUED || isOpening) || (isOpening && phase == Phase.OVERDUE)) {
             return Condition.NEVER;
         }
-        Condition ofClose = kind == SwitchKind.EARTHING_SWITCH ? Condition.ALWAYS : Condition.VIOLATES_STATE_RULE;
+        Condition ofClose = rule == ReasonCode.EARTH_NOT_ISOLATED && kind == SwitchKind.EARTHING_SWITCH
+                ? Condition.ALWAYS
+                : Condition.VIOLATES_STATE_RULE;
         return switch (rule) {
             case ENERGIZE_EARTHED, EARTH_NOT_ISOLATED -> commandCloses ? ofClose : Condition.NEVER;
             case DISCONNECTOR_IN_TRAVEL, DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING ->

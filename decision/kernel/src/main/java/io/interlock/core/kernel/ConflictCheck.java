@@ -6,7 +6,6 @@ import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.network.Feature.EARTH;
 import static io.interlock.core.kernel.network.Feature.LIVE_SENSOR;
 import static io.interlock.core.kernel.network.Feature.SOURCE;
-import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.Category.Condition;
@@ -21,45 +20,53 @@ import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.IdIndex;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the outstanding permits that one movement may endanger. */
 final class ConflictCheck {
+    /** Proofs for this many obligations usually cost less than the state rules without sensors. */
+    private static final int MAX_DEFERRAL_COUNT = 4;
+
+    /** The steps for {@link ExposedRegions#excludesPermit} before the prover is asked. */
+    private static final int SEPARATION_STEP_LIMIT = 128;
+
     private final RuleCheck rules;
     private final SwitchMovement movement;
     private final ClaimChecker checker;
     private final PermitIndex index;
     private final ExposedRegions regions;
     private final Map<Condition, Boolean> conditions = new EnumMap<>(Condition.class);
+    private int deferralCount;
 
     ConflictCheck(RuleCheck rules, PermitIndex index) {
         this.rules = rules;
         this.index = index;
         movement = rules.movement();
         checker = rules.checker();
-        regions = new ExposedRegions(movement, rules.facts(), checker, new HashMap<>(), new HashMap<>());
+        regions = new ExposedRegions(movement, rules.facts(), checker);
     }
 
     /** Returns the claims without a proof. It omits some only after one that refuses the movement. */
     List<Claim> findConflicts() {
         index.applyChanges(checker);
         List<Claim> conflicts = new ArrayList<>();
-        for (Obligation obligation : listCandidates()) {
-            Claim conflict = findConflict(obligation);
-            if (conflict != null
-                    && (getCondition(obligation.category) != Condition.REMOVES_BYPASS_OR_SUPPLY
-                            || isExposed(obligation))) {
+        for (Map.Entry<Obligation, Long> candidate : listCandidates().entrySet()) {
+            Claim conflict = findConflict(candidate.getKey(), candidate.getValue());
+            if (conflict != null) {
                 conflicts.add(conflict);
                 if (!conflict.isPreemptedBy(movement) && checker.prover().endsSearch(conflict)) {
                     break;
@@ -73,61 +80,78 @@ final class ConflictCheck {
      * For an opening, the first conflict must have the longest remaining wait. The costliest rule comes last. Devices
      * are numbered by station, so near permits come first. No cache affects the order.
      */
-    private List<Obligation> listCandidates() {
-        Set<Obligation> candidates = new LinkedHashSet<>();
-        if (movement.device() == IdIndex.ABSENT) {
-            index.streamObligations().forEach(candidates::add);
-        } else {
-            for (Obligation obligation : index.getWatchers(movement.device())) {
-                if (requireNonNull(obligation.support).getKeys().contains(movement.device())) {
-                    candidates.add(obligation);
+    private Map<Obligation, Long> listCandidates() {
+        Map<Obligation, Long> candidates = new TreeMap<>(Comparator.<Obligation>comparingLong(this::getWaitRank)
+                .thenComparing(obligation -> obligation.category().rule() == ReasonCode.DISCONNECTOR_IN_TRAVEL)
+                .thenComparingInt(obligation -> obligation.movement().device() ^ movement.device())
+                .thenComparing(obligation -> obligation.permit().permitId())
+                .thenComparingInt(obligation -> obligation.category().getNumber()));
+        // A support may rely on the absence of all portable earths, which no view of one node contradicts.
+        long indexedGroups = movement.device() == IdIndex.ABSENT ? 0 : ExposureTable.INDEXED_GROUPS;
+        IntList watchers = index.getWatchers(movement.device());
+        long groups = ExposureTable.getGroups(movement);
+        long exposedGroups = ~indexedGroups | addUnsupported(watchers, groups & indexedGroups, new HashMap<>());
+        for (LongIterator masks = index.getUnprovenGroups().values().iterator(); masks.hasNext(); ) {
+            exposedGroups |= masks.nextLong();
+        }
+        for (groups &= exposedGroups; groups != 0; groups &= groups - 1) {
+            long group = Long.lowestOneBit(groups);
+            Exposure exposure = ExposureTable.getExposure(group);
+            IntList devices = new IntArrayList();
+            if ((exposure == null || !regions.addDevices(exposure, devices)) && mayCount(group)) {
+                devices = (group & indexedGroups) == 0
+                        ? IntList.of(rules.facts().state().listOutstandingDevices())
+                        : listUnwatched(group, watchers);
+            }
+            addUnsupported(devices, group, candidates);
+        }
+        return candidates;
+    }
+
+    private IntList listUnwatched(long group, IntList watchers) {
+        IntList devices = new IntArrayList(watchers);
+        for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(index.getUnprovenGroups())) {
+            if ((entry.getLongValue() & group) != 0) {
+                devices.add(entry.getIntKey());
+            }
+        }
+        return devices;
+    }
+
+    /** Adds the obligations in {@code groupMask} that no cached support proves with the command outstanding, and returns their groups. */
+    private long addUnsupported(IntList devices, long groupMask, Map<Obligation, Long> obligations) {
+        long groups = 0;
+        for (int number = 0; number < devices.size(); number++) {
+            int device = devices.getInt(number);
+            if (device != movement.device() && rules.facts().hasAnyFlag(device, Status.PERMITS)) {
+                for (Obligation obligation : index.listObligations(device, groupMask)) {
+                    checker.traversal().getMeter().addSteps(1);
+                    if (movement.device() == IdIndex.ABSENT
+                            || index.cache.findSupport(obligation, addPermit(obligation.selectReadings(rules.facts())))
+                                    == null) {
+                        obligations.merge(obligation, groupMask, (one, other) -> one | other);
+                        groups |= obligation.groupMask();
+                    }
                 }
             }
-            index.getUnproven().forEach((category, unproven) -> addExposed(category, unproven, candidates));
         }
-        checker.traversal().getMeter().addSteps((long) PermitIndex.STEPS_PER_OBLIGATION * candidates.size());
-        Comparator<Obligation> order = Comparator.<Obligation>comparingLong(this::getWaitRank)
-                .thenComparing(obligation -> obligation.category.rule() == ReasonCode.DISCONNECTOR_IN_TRAVEL)
-                .thenComparingInt(obligation -> obligation.movement.device() ^ movement.device())
-                .thenComparing(obligation -> obligation.permit.permitId())
-                .thenComparingInt(obligation -> obligation.category.getNumber());
-        candidates.removeIf(other -> other.movement.device() == movement.device() || !countsConflict(other.category));
-        return candidates.stream().sorted(order).toList();
+        return groups;
+    }
+
+    private boolean mayCount(long group) {
+        return Arrays.stream(Condition.values())
+                .anyMatch(condition -> (ExposureTable.getGroups(condition) & group) != 0 && counts(condition));
     }
 
     private long getWaitRank(Obligation obligation) {
-        return movement.isOpening() && obligation.permit.isDispatched()
-                ? -obligation.permit.windowEndMs()
+        return movement.isOpening() && obligation.permit().isDispatched()
+                ? -obligation.permit().windowEndMs()
                 : Long.MAX_VALUE;
     }
 
-    private void addExposed(Category category, Int2ObjectMap<List<Obligation>> unproven, Set<Obligation> candidates) {
-        // The state rules cost more than the regions, which are usually empty.
-        if (unproven.isEmpty()
-                || (getCondition(category) != Condition.VIOLATES_STATE_RULE && !countsConflict(category))) {
-            return;
-        }
-        IntList nodes = regions.findNodes(category);
-        if (nodes == null) {
-            unproven.values().forEach(candidates::addAll);
-        } else {
-            nodes.forEach(node -> candidates.addAll(unproven.getOrDefault(node, List.of())));
-        }
-    }
-
-    /** The regions omit gains that the table does not count. A verdict must not depend on whether a support found the permit. */
-    private boolean isExposed(Obligation obligation) {
-        IntList nodes = regions.findNodes(obligation.category);
-        return nodes == null || obligation.movement.getTerminals().intStream().anyMatch(nodes::contains);
-    }
-
     /** A condition of the table counts unless it is proven false. */
-    private boolean countsConflict(Category category) {
-        return conditions.computeIfAbsent(getCondition(category), this::mayHold);
-    }
-
-    private Condition getCondition(Category category) {
-        return category.getCondition(movement.isClose(), movement.isOpening());
+    private boolean counts(Condition condition) {
+        return conditions.computeIfAbsent(condition, this::mayHold);
     }
 
     private boolean mayHold(Condition condition) {
@@ -152,11 +176,18 @@ final class ConflictCheck {
     }
 
     /** Returns the claim that the movement does not endanger {@code obligation}, or null if that is proven. */
-    private @Nullable Claim findConflict(Obligation obligation) {
+    private @Nullable Claim findConflict(Obligation obligation, long groups) {
+        Condition condition = obligation.category().getCondition(movement.isClose(), movement.isOpening());
         Facts view = obligation.selectReadings(rules.facts());
         Facts moved = addPermit(view);
-        // A support may rely on the absence of all portable earths, which no view of one node contradicts.
-        if (movement.device() != IdIndex.ABSENT && index.adoptSupport(obligation, moved)) {
+        // That the permit still passes is the simplest claim, and its support can be kept.
+        BooleanSupplier stillPasses = () -> index.proveObligation(obligation, Kind.PERMIT_STILL_PASSES, moved, checker);
+        boolean defersCondition = condition == Condition.VIOLATES_STATE_RULE
+                && !conditions.containsKey(condition)
+                && deferralCount++ < MAX_DEFERRAL_COUNT;
+        if ((defersCondition && stillPasses.getAsBoolean())
+                || !counts(condition)
+                || regions.excludesPermit(obligation, groups, SEPARATION_STEP_LIMIT)) {
             return null;
         }
         Claim unmoved = obligation.createClaim(Kind.NO_CONFLICT, view);
@@ -166,12 +197,11 @@ final class ConflictCheck {
             Claim failsAlready = unmoved.withFormula(Kind.ALREADY_VIOLATED, not(unmoved.formula()));
             return checker.isProven(passes) || checker.isProven(failsAlready) ? null : passes;
         }
-        // That the permit still passes is the simpler claim, and its support can be kept.
         Claim claim = unmoved.withFormula(Kind.NO_CONFLICT, new Gain(movement).deriveFormula(unmoved.formula()));
-        BooleanSupplier stillPasses = () -> index.proveObligation(obligation, Kind.PERMIT_STILL_PASSES, moved, checker);
-        boolean isSafe = obligation.hasFailedSearch
-                ? checker.isProven(claim) || stillPasses.getAsBoolean()
-                : claim.formula().isConstant(false) || stillPasses.getAsBoolean() || checker.isProven(claim);
+        boolean isSafe = claim.formula().isConstant(false)
+                || (!defersCondition && stillPasses.getAsBoolean())
+                || regions.excludesPermit(obligation, groups, checker.prover().getRegionStepLimit(claim, movement))
+                || checker.isProven(claim);
         return isSafe ? null : claim;
     }
 

@@ -1,5 +1,7 @@
 package io.interlock.core.kernel;
 
+import static io.interlock.core.kernel.logic.Formula.allOf;
+import static io.interlock.core.kernel.logic.Formula.not;
 import static io.interlock.core.kernel.logic.View.CONDUCTING;
 import static io.interlock.core.kernel.logic.View.ISOLATION;
 import static io.interlock.core.kernel.logic.View.SWITCHES_ONLY;
@@ -19,7 +21,14 @@ import static io.interlock.core.kernel.network.Feature.UNKNOWN_DISCONNECTOR;
 import static io.interlock.core.kernel.network.Feature.VOLTAGE;
 
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.kernel.logic.Formula;
+import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.View;
+import io.interlock.core.kernel.rules.HoldRule;
+import io.interlock.core.kernel.rules.RuleScope;
+import io.interlock.core.model.GridModel;
+import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,18 +42,43 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
     /** What else is known about the side that lacks the features. */
     enum Extent {
         /** It has a terminal of the permit. */
-        TERMINAL,
+        TERMINAL(NONE),
         /** Each side has a terminal of the permit. */
-        BOTH_SIDES,
-
+        BOTH_SIDES(NONE),
         /** It has a terminal of the permit, or else a traveling disconnector whose side without a source has one. */
-        TRAVELING,
-        /** It has a node that a terminal of the permit reaches without passing a breaker. */
-        BAY
+        TRAVELING(TRAVELING_DISCONNECTOR),
+        /** It has a terminal of the permit, or else an unknown disconnector that reaches one without passing a breaker. */
+        BAY(UNKNOWN_DISCONNECTOR);
+
+        final int disconnectorFeature;
+
+        Extent(int disconnectorFeature) {
+            this.disconnectorFeature = disconnectorFeature;
+        }
     }
 
     private Exposure(View view, int lacking, int supplied) {
         this(view, lacking, supplied, Extent.TERMINAL);
+    }
+
+    /** Returns whether each side has a terminal of the permit or of the bypassed disconnector. */
+    boolean spansBothSides() {
+        return extent == Extent.BOTH_SIDES || supplied == NONE;
+    }
+
+    /** Returns whether the side that lacks the features is the zone of an isolated hold. */
+    boolean isZone() {
+        return (lacking & UNHELD_LOAD) != 0;
+    }
+
+    /** Returns what this says about the two sides alone, if {@code near} lacks the features. An earthing switch has no {@code far} terminal. */
+    Formula defineSides(Frame open, int near, int far, GridModel model) {
+        Frame frame = open.withView(view);
+        Formula lacks = lacking == NONE ? Formula.of(true) : not(frame.reaches(near, lacking));
+        Formula nearSide = isZone() ? HoldRule.reachesIsolatedHold(frame, frame, near, RuleScope.of(model)) : lacks;
+        Formula farSide =
+                supplied == NONE ? frame.withMode(Mode.POSSIBLE).connects(near, far) : frame.reaches(far, supplied);
+        return far == IdIndex.ABSENT ? nearSide : allOf(nearSide, farSide, not(frame.connects(near, far)));
     }
 
     /** Returns all ways in which a close can make a positive literal of the formula true, or null if they are not known. */
@@ -57,9 +91,10 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
         Extent loaded = category.isAdjacent() ? Extent.BAY : Extent.TRAVELING;
         int element = category.isAdjacent() ? UNKNOWN_DISCONNECTOR : TRAVELING_DISCONNECTOR;
         return switch (category.rule()) {
-            case EARTH_ENERGIZED -> List.of(voltage);
+            case EARTH_BOUNDARY_LOAD -> List.of();
+            // A side without a source has no edge to an external network.
+            case EARTH_ENERGIZED, UNSYNCHRONIZED_PARALLEL -> List.of(voltage);
             case VOLTAGE_PRESENT -> List.of(new Exposure(CONDUCTING, LIVE_SENSOR, LIVE_SENSOR));
-            case UNSYNCHRONIZED_PARALLEL -> List.of(new Exposure(SYNCHRONOUS, VOLTAGE, VOLTAGE));
             case ENERGIZE_EARTHED -> List.of(voltage, earth, island, new Exposure(WITHOUT_BREAKERS, NONE, EARTH));
             case EARTH_NOT_ISOLATED ->
                 category.kind() == SwitchKind.EARTHING_SWITCH
@@ -93,7 +128,7 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
         Exposure loop = new Exposure(CONDUCTING, SOURCE, category.isClose() ? VOLTAGE : EARTH, Extent.BOTH_SIDES);
         Exposure zone = new Exposure(ISOLATION, SOURCE | UNHELD_LOAD, SOURCE | LOAD);
         return switch (category.rule()) {
-            case EARTH_ENERGIZED, VOLTAGE_PRESENT -> List.of();
+            case EARTH_BOUNDARY_LOAD, EARTH_ENERGIZED, VOLTAGE_PRESENT -> List.of();
             case UNSYNCHRONIZED_PARALLEL -> List.of(new Exposure(SYNCHRONOUS, NONE, VOLTAGE, Extent.BOTH_SIDES));
             case DISCONNECTOR_UNDER_LOAD, DISCONNECTOR_CHARGING ->
                 category.isClose() ? List.of(bypass) : List.of(bypass, supply, load);

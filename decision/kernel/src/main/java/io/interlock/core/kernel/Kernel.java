@@ -83,7 +83,7 @@ public final class Kernel {
         }
         // The obligations of an opening have other formulas than its own rules.
         if (!movement.isOpening()) {
-            check.supports().forEach((rule, support) -> cache.putRuleSupport(command, rule, support));
+            cache.putRuleSupports(command, check.supports(), state);
         }
         return new Judgment(null, violations, conflicts, new Authorization(request, conflicts, check.supports()));
     }

@@ -1,35 +1,25 @@
 package io.interlock.core.kernel;
 
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Facts.Substitution;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.network.Status;
-import io.interlock.core.kernel.network.Support;
 import io.interlock.core.kernel.rules.DisconnectorInTravelRule;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
-import org.jspecify.annotations.Nullable;
 
 /** A rule that no later command may make an outstanding permit violate, on one kind of readings. */
-final class Obligation {
-    final OutstandingCommand permit;
-    final SwitchMovement movement;
-    final Category category;
-
-    /** That of a proof that no world satisfies the formula. The {@link PermitIndex} keeps it valid. */
-    @Nullable
-    Support support;
-
-    /** Whether the latest search for a support failed, and was not just the short one of a renewal. */
-    boolean hasFailedSearch;
-
-    Obligation(OutstandingCommand permit, SwitchMovement movement, Category category) {
-        this.permit = permit;
-        this.movement = movement;
-        this.category = category;
+record Obligation(OutstandingCommand permit, SwitchMovement movement, Category category, long groupMask) {
+    /** An opening rule protects a permit only when it is LOCKED. */
+    boolean isProtected(RuleModes modes, Facts current) {
+        RuleMode mode = Rules.getMode(modes, category.rule(), current.getModel(), movement);
+        return (category.rule().isOpeningRule() ? mode == RuleMode.LOCKED : mode != RuleMode.DO_NOT_CHECK)
+                && !isExempt(current);
     }
 
     Claim createClaim(Claim.Kind kind, Facts facts) {
@@ -57,7 +47,7 @@ final class Obligation {
      * An opening violates a rule only if it does for every value of the unknown readings, and so never while its own
      * position is unknown. A hold still protects one that has a retained position or is in travel.
      */
-    boolean isExempt(Facts current) {
+    private boolean isExempt(Facts current) {
         if (category.rule() == ReasonCode.TAGGED) {
             return movement.isOpening()
                     && Status.isSilent(current.withRetainedReadings(permit).getStatus(movement.device()));

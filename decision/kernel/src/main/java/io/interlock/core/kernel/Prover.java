@@ -1,6 +1,7 @@
 package io.interlock.core.kernel;
 
 import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import java.util.List;
 
 /** The untrusted source of proofs. Whatever it does, it can cause a refusal, but no unsafe permit. It may also throw. */
@@ -12,6 +13,11 @@ public interface Prover {
     /** Returns the steps after which the check rejects the latest proof, because an outdated cut can be open to the whole grid. */
     default long getCheckStepLimit() {
         return Long.MAX_VALUE;
+    }
+
+    /** Returns the steps in which the kernel tries to show, without a proof of {@code conflict}, that its permit is too far away. */
+    default int getRegionStepLimit(Claim conflict, SwitchMovement command) {
+        return 0;
     }
 
     /** Reports that the latest proof is invalid, and returns whether to ask for its claim again. */

@@ -3,65 +3,89 @@ package io.interlock.core.kernel;
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.NetworkState;
+import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.network.Support;
 import io.interlock.core.model.GridModel;
-import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest supports of the rules of commands. A support is a checked fact about the model, so all copies of a state
- * share one cache. Direct-mapped, and so bounded. Thread-safe.
+ * The latest supports for recent and outstanding commands. A support is a checked fact about the model, so all copies of
+ * a state share one cache. Thread-safe: entries are immutable, and a lost update only costs a new proof.
  */
 final class SupportCache {
     /** A larger support costs more to watch than it saves. */
     private static final int MAX_SUPPORT_SIZE = 1_024;
 
-    private static final int MAX_ENTRY_COUNT = 65_521;
+    /** The entry of a command without a permit is evicted before this many others are authorized. */
+    private static final int SWEEP_PERIOD = 4_096;
 
+    /** Two entries for each switch: one to open it, and one to close it. */
     private final AtomicReferenceArray<@Nullable Entry> entries;
 
-    private record Entry(long id, Support support) {}
+    private final AtomicInteger sweepIndex = new AtomicInteger();
+
+    /** A linked list. {@code id} identifies the formula that {@code support} refutes, among those of one command. */
+    private record Entry(int id, Support support, @Nullable Entry next) {}
 
     SupportCache(GridModel model) {
-        entries = new AtomicReferenceArray<>(Math.min(MAX_ENTRY_COUNT, 64 * model.getSwitchCount() + 1));
+        entries = new AtomicReferenceArray<>(2 * model.getSwitchCount());
     }
 
-    /** {@code support} proves the whole {@code rule} for {@code command}, which must not be an opening. */
-    void putRuleSupport(Command command, ReasonCode rule, Support support) {
-        putSupport(command, ~rule.ordinal(), support);
-    }
-
-    /** {@code support} proves the formula of the {@link Category} with {@code number} for {@code command}. */
-    void putSupport(Command command, int number, Support support) {
-        long id = computeId(command, number);
-        if (support.getKeys().size() <= MAX_SUPPORT_SIZE && !support.equals(Support.EMPTY)) {
-            entries.set(computeIndex(id), new Entry(id, support));
+    /** Each of {@code supports} proves its whole rule for {@code command}. Evicts a few entries without a permit in {@code state}. */
+    void putRuleSupports(Command command, Map<ReasonCode, Support> supports, NetworkState state) {
+        int count = entries.length() / SWEEP_PERIOD + 1;
+        int first = Math.floorMod(sweepIndex.getAndIncrement(), SWEEP_PERIOD) * count;
+        for (int index = first; index < Math.min(first + count, entries.length()); index++) {
+            if (entries.get(index) != null && (state.getStatus(index / 2) & Status.PERMITS) == 0) {
+                entries.set(index, null);
+            }
         }
+        supports.forEach((rule, support) -> putEntry(command, ~rule.ordinal(), support));
+    }
+
+    /** {@code support} proves {@code obligation}. */
+    void putSupport(Obligation obligation, Support support) {
+        putEntry(obligation.permit().command(), obligation.category().getNumber(), support);
     }
 
     /** Returns a support that proves {@code obligation} on {@code facts}, whichever readings it was found on, or null. */
     @Nullable
     Support findSupport(Obligation obligation, Facts facts) {
-        Category category = obligation.category;
-        for (int number : new int[] {~category.rule().ordinal(), category.getNumber(), category.getNumber() ^ 1}) {
-            long id = computeId(obligation.permit.command(), number);
-            Entry entry = entries.get(computeIndex(id));
-            if (entry != null && entry.id() == id && entry.support().agreesWith(facts)) {
-                return entry.support();
+        Command command = obligation.permit().command();
+        int ruleId = computeId(command, ~obligation.category().rule().ordinal());
+        int id = computeId(command, obligation.category().getNumber());
+        for (Entry entry = entries.get(computeIndex(command)); entry != null; entry = entry.next) {
+            if ((entry.id == ruleId || (entry.id | 1) == (id | 1)) && entry.support.agreesWith(facts)) {
+                return entry.support;
             }
         }
         return null;
     }
 
-    private static long computeId(Command command, int number) {
-        return ((long) command.device() << 32)
-                + 4L * number
-                + (command.isClose() ? 2 : 0)
-                + (command.synchronize() ? 1 : 0);
+    private void putEntry(Command command, int number, Support support) {
+        int id = computeId(command, number);
+        if (!support.equals(Support.EMPTY) && support.getKeys().size() <= MAX_SUPPORT_SIZE) {
+            entries.setRelease(
+                    computeIndex(command), new Entry(id, support, removeEntry(entries.get(computeIndex(command)), id)));
+        }
     }
 
-    private int computeIndex(long id) {
-        return Math.floorMod(HashCommon.mix(id), entries.length());
+    private static @Nullable Entry removeEntry(@Nullable Entry list, int id) {
+        if (list == null || list.id == id) {
+            return list == null ? null : list.next;
+        }
+        return new Entry(list.id, list.support, removeEntry(list.next, id));
+    }
+
+    private static int computeId(Command command, int number) {
+        return (number & 0xffff) | (command.synchronize() ? 1 << 16 : 0);
+    }
+
+    private static int computeIndex(Command command) {
+        return 2 * command.device() + (command.isClose() ? 1 : 0);
     }
 }

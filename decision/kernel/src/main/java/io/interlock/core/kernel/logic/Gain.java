@@ -10,9 +10,7 @@ import io.interlock.core.kernel.logic.Formula.Deferred;
 import io.interlock.core.kernel.logic.Formula.Junction;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Formula.Quantifier;
-import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.IdIndex;
-import io.interlock.core.model.SwitchKind;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -88,8 +86,7 @@ public record Gain(SwitchMovement movement) {
             boolean isTarget = (atom.features() & (movement.isClose() ? EARTH : EARTH | REPORTED_EARTH)) != 0;
             return isTarget ? entersDevice.createFormula(movement.node1(), IdIndex.ABSENT) : Formula.of(false);
         }
-        EdgeKind kind = movement.kind() == SwitchKind.BREAKER ? EdgeKind.BREAKER : EdgeKind.ISOLATOR;
-        return open.view().getValue(kind.ordinal()) != Truth.UNCERTAIN
+        return !movement.changesView(open.view())
                 ? Formula.of(false)
                 : movement.matchEitherSide((near, far) -> allOf(
                         avoidsDevice(atom, far), not(open.connects(near, far)), entersDevice.createFormula(near, far)));

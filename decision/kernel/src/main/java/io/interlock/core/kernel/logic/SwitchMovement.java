@@ -5,6 +5,7 @@ import static io.interlock.core.kernel.logic.Formula.anyOf;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Status;
+import io.interlock.core.model.EdgeKind;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.SwitchKind;
@@ -61,6 +62,12 @@ public record SwitchMovement(int device, SwitchKind kind, int node1, int node2, 
     /** Such an opening passes its rules: they must hold for every unknown value, and an open device violates none. */
     public boolean mayOpenAnOpenDevice(Facts facts) {
         return isOpening() && (facts.getStatus(device) & (Status.ACTIVE | Status.CLOSE_PERMIT)) == 0;
+    }
+
+    /** Returns whether {@code view} follows the position of this switch, which must have two terminals. */
+    public boolean changesView(View view) {
+        return view.getValue((kind == SwitchKind.BREAKER ? EdgeKind.BREAKER : EdgeKind.ISOLATOR).ordinal())
+                == Truth.UNCERTAIN;
     }
 
     public Frame getFrameBefore() {

@@ -1,6 +1,5 @@
 package io.interlock.core.kernel.network;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -72,15 +71,13 @@ public final class Support {
         }
     }
 
-    /** Returns the distinct blocks of the keys. */
-    public IntList listBlocks() {
-        IntList blocks = new IntArrayList();
-        for (int index = 0; index < keys.length; index++) {
-            if (blocks.lastIndexOf(keys[index] / BLOCK_SIZE) < 0) {
-                blocks.add(keys[index] / BLOCK_SIZE);
+    /** Adds to {@code blocks} those of the keys that it lacks. */
+    public void addBlocksTo(IntList blocks) {
+        for (int key : keys) {
+            if (blocks.lastIndexOf(key / BLOCK_SIZE) < 0) {
+                blocks.add(key / BLOCK_SIZE);
             }
         }
-        return blocks;
     }
 
     /** Returns, for each status, the set of the statuses that {@code allows} in its place. */

@@ -25,7 +25,7 @@ import io.interlock.core.model.SwitchKind;
  * section is isolated, and opening a disconnector or earthing switch separates it from a closed earth; or no modeled
  * source reaches the section, and opening a load-breaking device separates it from a closed earth.
  */
-record HoldRule() implements Rule {
+public record HoldRule() implements Rule {
     /** An opening must separate them for every value of the unknown readings, and only a certain source excuses it. */
     @Override
     public Formula defineViolation(SwitchMovement movement, RuleScope scope) {
@@ -83,7 +83,7 @@ record HoldRule() implements Rule {
     }
 
     /** A section is isolated if its zone has no modeled source, and no load that a switch could separate from it. */
-    private static Formula reachesIsolatedHold(Frame frame, Frame zone, int node, RuleScope scope) {
+    public static Formula reachesIsolatedHold(Frame frame, Frame zone, int node, RuleScope scope) {
         if (scope.heldNode() != IdIndex.ABSENT) {
             return allOf(
                     frame.connects(node, scope.heldNode()),

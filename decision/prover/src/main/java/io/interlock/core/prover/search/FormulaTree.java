@@ -49,6 +49,19 @@ final class FormulaTree {
         root = new Node(formula, null);
     }
 
+    /** Returns the world of {@code activePoints} if it satisfies {@code formula} within {@code budget}, or else null. */
+    static Solution.@Nullable Witness evaluateWorld(
+            Formula formula, Bounds bounds, IntList activePoints, Budget budget) {
+        FormulaTree tree = new FormulaTree(formula, bounds, budget);
+        try {
+            return tree.findViolatedNode(bounds.restrictToWorld(activePoints)) == null
+                    ? tree.createWitness(activePoints)
+                    : null;
+        } catch (Budget.ExhaustedException e) {
+            return null;
+        }
+    }
+
     /** Returns the steps that precede all others of a proof. */
     List<Step> listInstances() {
         List<Step> steps = new ArrayList<>();

@@ -75,16 +75,14 @@ final class HintedSolver implements FormulaSolver {
             case Solution.Witness witness -> {
                 IntList activePoints = listUncertainPoints(
                         witness.activePoints(), bounds.getWorlds().getFacts());
-                FormulaTree tree = new FormulaTree(formula, bounds, new Budget(workspace, Integer.MAX_VALUE));
-                yield tree.findViolatedNode(bounds.restrictToWorld(activePoints)) == null
-                        ? tree.createWitness(activePoints)
-                        : null;
+                yield FormulaTree.evaluateWorld(
+                        formula, bounds, activePoints, new Budget(workspace, Integer.MAX_VALUE));
             }
         };
     }
 
     /** A live sensor is uncertain for a synchronizing close. */
-    private static IntList listUncertainPoints(IntList points, Facts facts) {
+    static IntList listUncertainPoints(IntList points, Facts facts) {
         return IntArrayList.toList(points.intStream()
                 .filter(point -> (facts.getStatus(point) & (Status.UNKNOWN | Status.PERMITS)) != 0
                         || (!facts.getModel().isSwitch(point) && facts.getStatus(point) != 0)));

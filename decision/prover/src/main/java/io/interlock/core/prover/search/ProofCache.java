@@ -3,9 +3,11 @@ package io.interlock.core.prover.search;
 import io.interlock.core.kernel.Claim;
 import io.interlock.core.kernel.Prover;
 import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -34,10 +36,14 @@ public final class ProofCache {
         static final CachedProof NONE = new CachedProof(List.of(), Long.MAX_VALUE);
     }
 
+    /** The latest conflict that refused a command, and its world. */
+    private record Refusal(long key, IntList activePoints) {}
+
     private static final class Entry {
         final Command command;
         private final Long2ObjectOpenHashMap<CachedProof> proofs = new Long2ObjectOpenHashMap<>(6);
         private int stepCount;
+        volatile @Nullable Refusal refusal;
 
         Entry(Command command) {
             this.command = command;
@@ -116,6 +122,15 @@ public final class ProofCache {
         }
 
         @Override
+        public int getRegionStepLimit(Claim conflict, SwitchMovement command) {
+            Refusal refusal = entry.refusal;
+            if (refusal != null && refusal.key() == computeKey(conflict)) {
+                search.suggestWorld(conflict, refusal.activePoints());
+            }
+            return search.getRegionStepLimit(conflict, command);
+        }
+
+        @Override
         public boolean offersRetry() {
             isRetry = !offered.steps().isEmpty();
             return isRetry;
@@ -123,6 +138,9 @@ public final class ProofCache {
 
         @Override
         public boolean endsSearch(Claim conflict) {
+            if (search.getSolution(conflict) instanceof Solution.Witness witness) {
+                entry.refusal = new Refusal(computeKey(conflict), witness.activePoints());
+            }
             return search.endsSearch(conflict);
         }
 

@@ -9,9 +9,11 @@ import io.interlock.core.kernel.Prover;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Status;
+import io.interlock.core.kernel.rules.Rules;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The prover for one check. It keeps the result for each claim, from which a decision is explained and logged. */
 public final class ProofSearch implements Prover {
@@ -47,9 +50,15 @@ public final class ProofSearch implements Prover {
     /** The generation of the {@link ArrayPool} in which {@link #boundsByFacts} is valid. */
     private long poolGeneration;
 
+    /** The results for conflicts whose proof the kernel has not asked for yet. */
+    private final IdentityHashMap<Claim, Solution> earlySolutions = new IdentityHashMap<>(1);
+
     private long remainingConflictSteps;
     private boolean provesPermitsInFull;
     private boolean isRefused;
+
+    /** The world in which the latest permit does not pass. The command usually endangers it in that world. */
+    private Solution.@Nullable Witness lastViolation;
 
     /** {@code stepLimit} applies to each rule of the command, and to all conflicts together. */
     public ProofSearch(Workspace workspace, long stepLimit) {
@@ -98,11 +107,40 @@ public final class ProofSearch implements Prover {
     }
 
     void putSolution(Claim claim, Solution solution) {
+        lastViolation = claim.kind() == Claim.Kind.PERMIT_STILL_PASSES && solution instanceof Solution.Witness witness
+                ? witness
+                : null;
         solutions.put(claim, solution);
         if (claim.kind() == Claim.Kind.COMMAND_PASSES) {
             commandProofs.compute(
                     claim.rule(), (rule, previous) -> solution instanceof Solution.Proof proof ? proof.steps() : null);
         }
+    }
+
+    /** Spares the search for {@code conflict} if the world of {@code activePoints} violates it. */
+    void suggestWorld(Claim conflict, IntList activePoints) {
+        IntList points = HintedSolver.listUncertainPoints(activePoints, conflict.facts());
+        earlySolutions.computeIfAbsent(
+                conflict,
+                unused -> FormulaTree.evaluateWorld(
+                        conflict.formula(), getBounds(conflict.facts()), points, createShortBudget(0)));
+    }
+
+    /** A permit to which no supply can be routed is usually in another silent area than the command. */
+    @Override
+    public int getRegionStepLimit(Claim conflict, SwitchMovement command) {
+        if (conflict.rule() != ReasonCode.TAGGED
+                || command.isClose()
+                || command.isEarthingSwitch()
+                || remainingConflictSteps <= 0
+                || earlySolutions.containsKey(conflict)) {
+            return 0;
+        }
+        Budget budget = new Budget(workspace, Math.min(remainingConflictSteps, SHORT_SEARCH_STEPS));
+        HoldConflictSearch search = new HoldConflictSearch(conflict, getBounds(conflict.facts()), budget);
+        Solution routed = earlySolutions.computeIfAbsent(conflict, unused -> search.findSolution(lastViolation));
+        remainingConflictSteps -= budget.getUsedSteps();
+        return routed == null ? search.getRegionStepLimit() : 0;
     }
 
     /** After an undecided conflict, the search continues for a certain one. */
@@ -245,7 +283,13 @@ public final class ProofSearch implements Prover {
                 claim.kind() == Claim.Kind.NO_CONFLICT
                         ? Math.max(remainingConflictSteps / 4, stepLimit / 256)
                         : Math.min(remainingConflictSteps, SHORT_SEARCH_STEPS));
-        Solution solution = solveWithin(claim.formula(), claim.facts(), budget);
+        if (claim.kind() == Claim.Kind.NO_CONFLICT
+                && lastViolation != null
+                && Rules.getRule(claim.rule()).isDefinedOnOneWorld()) {
+            suggestWorld(claim, lastViolation.activePoints());
+        }
+        Solution known = earlySolutions.remove(claim);
+        Solution solution = known != null ? known : solveWithin(claim.formula(), claim.facts(), budget);
         remainingConflictSteps -= budget.getUsedSteps();
         return solution;
     }

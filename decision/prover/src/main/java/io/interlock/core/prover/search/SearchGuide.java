@@ -22,10 +22,12 @@ public final class SearchGuide {
     private final int[] shuntPoints;
 
     private final IntList earthingSwitches;
+    private final StationGraph stationGraph;
 
     public SearchGuide(GridModel model, FeatureIndex featureIndex) {
         earthingSwitches = IntImmutableList.toList(
                 IntStream.range(0, model.getSwitchCount()).filter(device -> model.getNode2(device) == IdIndex.ABSENT));
+        stationGraph = new StationGraph(model);
         possibleFeatures = new char[model.getNodes().size()];
         shuntPoints = new int[2 * possibleFeatures.length];
         for (int node = 0; node < model.getNodes().size(); node++) {
@@ -35,6 +37,10 @@ public final class SearchGuide {
             shuntPoints[2 * node] = findOnlyPoint(model.getShuntPoints(node), model::isSwitch);
             shuntPoints[2 * node + 1] = findOnlyPoint(model.getShuntPoints(node), point -> !model.isSwitch(point));
         }
+    }
+
+    StationGraph getStationGraph() {
+        return stationGraph;
     }
 
     public IntList getEarthingSwitches() {
