@@ -1,7 +1,6 @@
 package io.interlock.core.explain;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.interlock.core.api.Reading;
 import io.interlock.core.explain.oracle.Scenario;
@@ -19,9 +18,7 @@ import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.search.PathFinder;
-import io.interlock.core.prover.search.PathSearch;
 import io.interlock.core.prover.search.ProofSearch;
-import io.interlock.core.prover.search.SearchGraph;
 import io.interlock.core.prover.search.Solution;
 import io.interlock.core.prover.search.Workspace;
 import io.interlock.core.prover.topology.TopologyState;
@@ -98,18 +95,15 @@ class PathSearchTest {
     }
 
     @Test
-    void laterCheckInvalidatesAGraphButNotAProofSearch() {
+    void proofSearchStaysValidAfterALaterOneHasReusedItsArrays() {
         Formula supplied = Frame.CONDUCTING.reaches(gridNode, Feature.SOURCE);
         ProofSearch earlier = new ProofSearch(workspace, 100_000);
         assertThat(earlier.solveFormula(Frame.CONDUCTING.reaches(gridNode, Feature.BRANCH), worlds.getFacts()))
                 .isInstanceOf(Solution.Witness.class);
-        PathSearch search = new SearchGraph(workspace, worlds, Frame.CONDUCTING, Truth.TRUE)
-                .startSearch(((Formula.Literal) supplied).atom());
 
         new ProofSearch(workspace, 100_000)
                 .solveFormula(Frame.CONDUCTING.withView(View.WITHOUT_SWITCHES).connects(0, 1), worlds.getFacts());
 
-        assertThatIllegalStateException().isThrownBy(() -> search.advanceTo(Long.MAX_VALUE));
         assertThat(earlier.solveFormula(supplied, worlds.getFacts())).isInstanceOf(Solution.Witness.class);
     }
 

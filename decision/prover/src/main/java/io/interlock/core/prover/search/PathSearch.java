@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A resumable search for a path of one atom. If its targets can be listed, it also proceeds from them. */
-public final class PathSearch {
+final class PathSearch {
     /** A path to a feature is usually short, so the targets are listed only after this many visits. */
     private static final int MAX_ONE_SIDED_VISITS = 24;
 
@@ -48,8 +48,8 @@ public final class PathSearch {
     }
 
     /** Continues until the search ends, or its sides have together visited {@code visitLimit} nodes. */
-    public Outcome advanceTo(long visitLimit) {
-        graph.requireValid();
+    Outcome advanceTo(long visitLimit) {
+
         boolean isGuided = (atom.features() & Feature.SOURCE) != 0;
         while (outcome == Outcome.LIMIT_REACHED && !findEnd()) {
             Exploration other = backward;
@@ -83,8 +83,8 @@ public final class PathSearch {
     }
 
     /** Returns the result so far. Most paths are never needed, so only this method traces one. */
-    public PathFinder.Result getResult() {
-        graph.requireValid();
+    PathFinder.Result getResult() {
+
         if (outcome != Outcome.FOUND) {
             return new PathFinder.Result(outcome);
         }

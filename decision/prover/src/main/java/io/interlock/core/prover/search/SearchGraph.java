@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * start share one {@link Exploration}. It is valid only until the state changes, or the next {@link ProofSearch}
  * on its workspace is created.
  */
-public final class SearchGraph {
+final class SearchGraph {
     private static final int KIND_COUNT = EdgeKind.values().length;
     private static final int KNOWN_READING_STATUSES = IntStream.range(0, Integer.SIZE)
             .map(status -> (status & Status.UNKNOWN) == 0 ? 1 << status : 0)
@@ -42,7 +42,7 @@ public final class SearchGraph {
     final Adjacency adjacency;
 
     private final NetworkState state;
-    private final long poolGeneration;
+
     /** Has the bit {@code point % 64} for each point whose value may not follow from its status in the state. */
     private final long overriddenPoints;
     /** One bit for each status whose value is the same at all other points, those that have been seen, and their values. */
@@ -57,14 +57,14 @@ public final class SearchGraph {
     private final List<Exploration> explorations = new ArrayList<>(4);
 
     /** An edge or a feature counts if its value is at least {@code bound}. */
-    public SearchGraph(Workspace workspace, WorldSet worlds, Frame frame, Truth bound) {
+    SearchGraph(Workspace workspace, WorldSet worlds, Frame frame, Truth bound) {
         this.workspace = workspace;
         this.worlds = worlds;
         this.frame = frame;
         this.bound = bound;
         Facts facts = worlds.getFacts();
         state = facts.state();
-        poolGeneration = workspace.pool.getGeneration();
+
         adjacency = facts.getModel().getAdjacency();
         long points = facts.replacedKey() == IdIndex.ABSENT ? 0 : 1L << facts.replacedKey();
         for (Frame.FixedPosition position = frame.positions(); position != null; position = position.next()) {
@@ -79,18 +79,12 @@ public final class SearchGraph {
     }
 
     /** Starts a search for a path of {@code atom}, whose frame must be this graph's. */
-    public PathSearch startSearch(Atom atom) {
+    PathSearch startSearch(Atom atom) {
         return new PathSearch(this, atom);
     }
 
-    void requireValid() {
-        if (poolGeneration != workspace.pool.getGeneration()) {
-            throw new IllegalStateException("a later check has reused the arrays of this search graph");
-        }
-    }
-
     Exploration getExploration(int start) {
-        requireValid();
+
         Exploration exploration = findExploration(start);
         return exploration == null ? addExploration(start) : exploration;
     }
