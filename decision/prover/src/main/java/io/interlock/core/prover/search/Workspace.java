@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the searches on one state share. Not thread-safe. */
 public final class Workspace {
-    /** An {@link Exploration} visits this many nodes in the time that the kernel needs for one. */
+    /** The visits of an {@link Exploration} in one step. They take as long as three of the kernel: see journal/step-cost.md. */
     public static final int VISITS_PER_STEP = 4;
 
     private static final int VISITS_PER_CHARGE = 4 * VISITS_PER_STEP;
