@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
  * @param backgroundExecutor archives, encodes snapshots and compiles models
  * @param queryExecutor runs the users' heavy queries
  * @param workerThreads verify decisions and search for hard proofs; each must run its tasks in order, one at a time
+ * @param refusalThreads refuse commands for a busy leader, whose log waits for them; there may be none
  * @param wallClock labels decisions; no rule reads it
  * @param random used at start only; it must not repeat its values after a restart
  * @param fatalErrorHandler ends the process
@@ -35,6 +36,7 @@ public record ReplicaEnvironment(
         Executor backgroundExecutor,
         Executor queryExecutor,
         List<Executor> workerThreads,
+        List<Executor> refusalThreads,
         Network network,
         ReplicatedLog log,
         Archive archive,

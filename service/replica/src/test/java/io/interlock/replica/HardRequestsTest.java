@@ -131,6 +131,29 @@ class HardRequestsTest {
     }
 
     @Test
+    void delegatesNoCommandWithTheKeyOfAHardRequest() {
+        leader.getWorker().resume();
+        for (int round = 0; round < 1_000 && leader.getCount("interlock.parallel.refusals") == 0; round++) {
+            IntStream.range(50 * round, 50 * (round + 1))
+                    .mapToObj(index -> submitEasyRequest("flood" + index))
+                    .toList()
+                    .forEach(group::awaitResult);
+            advanceTime(10);
+        }
+        long refusalCount = leader.getCount("interlock.parallel.refusals");
+        leader.getWorker().pause();
+        CompletableFuture<Resource> call = startSearch();
+
+        List.of(submitEasyRequest("key"), submitEasyRequest("delegated"), submitEasyRequest("last"))
+                .forEach(command -> assertThat(command).isNotDone());
+        advanceTime(ANSWER_DEADLINE_MS);
+        drainWorker();
+
+        assertKeyConflict(call);
+        assertThat(leader.getCount("interlock.parallel.refusals")).isEqualTo(refusalCount + 1);
+    }
+
+    @Test
     void answersAtTheTimeoutAndIgnoresTheLateWorker() {
         CompletableFuture<Resource> call = startSearch();
         CompletableFuture<Resource> retry = submitEarth(leader, "key", "crew");

@@ -128,6 +128,9 @@ public final class TestInterlock implements ArchiveLookup {
 
     private void commitEntry(LogEntry entry, Effects leaderEffects) {
         assertThat(DecisionVerifier.findMismatch(follower, entry)).isNull();
+        if (entry.content() instanceof EntryContent.Answer answer && RefusalDecider.isRefusal(answer.receipt())) {
+            assertEquivalentToTick(entry, answer.receipt().submission());
+        }
         assertThat(follower.applyEntry(entry, term)).isEqualTo(leaderEffects);
         FormatConverter.requireLevel(leaderEffects.events(), follower.getFormatLevel());
         entries.add(entry);
@@ -142,6 +145,15 @@ public final class TestInterlock implements ArchiveLookup {
                 archive.put(permit.id(), permit);
             }
         }
+    }
+
+    private void assertEquivalentToTick(LogEntry refusal, Submission submission) {
+        InterlockState copy = follower.copy();
+        LogEntry tick = new LogEntry(
+                term, copy.getVersion(), refusal.logTimeMs(), refusal.wallTimeMs(), new EntryContent.Tick());
+        assertThat(RefusalDecider.replaceTick(copy, tick, submission)).isEqualTo(refusal);
+        copy.applyEntry(tick, term);
+        assertThat(copy.createSnapshot()).isEqualTo(state.createSnapshot());
     }
 
     /** Asserts that both replicas are equal, then rebuilds the follower from its snapshot. */

@@ -11,7 +11,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -36,10 +39,15 @@ final class AppendPipeline {
     private Batch openBatch = new Batch();
     private int uncommittedEntryCount;
     private Consumer<Effects> commitListener = effects -> {};
+    private Consumer<LogEntry> entryListener = entry -> {};
+
+    /** Completes when the encoder thread has been given every closed batch. */
+    private CompletableFuture<?> lastHandOff = CompletableFuture.allOf();
 
     private static final class Batch {
         final List<LogEntry> entries = new ArrayList<>();
         final List<Runnable> commitActions = new ArrayList<>();
+        final Map<Integer, CompletableFuture<LogEntry>> replacementByIndex = new HashMap<>();
         long appendedNs;
 
         @Nullable
@@ -62,12 +70,22 @@ final class AppendPipeline {
         commitListener = listener;
     }
 
+    void setEntryListener(Consumer<LogEntry> listener) {
+        entryListener = listener;
+    }
+
     /** Adds {@code entry}, which had {@code effects} on the speculative state and led to {@code summary}. */
     void addEntry(LogEntry entry, Effects effects, StateSummary summary) {
         openBatch.entries.add(entry);
         openBatch.summary = summary;
         openBatch.commitActions.add(() -> commitListener.accept(effects));
         uncommittedEntryCount++;
+        entryListener.accept(entry);
+    }
+
+    /** Logs {@code replacement}, which must lead to the same state, for the entry just added. Later entries wait for it. */
+    void replaceLastEntry(CompletableFuture<LogEntry> replacement) {
+        openBatch.replacementByIndex.put(openBatch.entries.size() - 1, replacement);
     }
 
     /** Runs {@code action} once every entry added so far is committed, and never if the term ends first. */
@@ -86,7 +104,9 @@ final class AppendPipeline {
             openBatch = new Batch();
             batch.appendedNs = context.getLoop().getMonotonicTimeNs();
             appendedBatches.add(batch);
-            context.environment().encoderExecutor().execute(() -> encodeAndAppend(batch));
+            lastHandOff = lastHandOff.runAfterBoth(
+                    CompletableFuture.allOf(batch.replacementByIndex.values().toArray(CompletableFuture<?>[]::new)),
+                    () -> context.environment().encoderExecutor().execute(() -> encodeAndAppend(batch)));
         }
     }
 
@@ -111,8 +131,10 @@ final class AppendPipeline {
 
     private void encodeAndAppend(Batch batch) {
         try {
+            List<LogEntry> entries = new ArrayList<>(batch.entries);
+            batch.replacementByIndex.forEach((index, replacement) -> entries.set(index, replacement.join()));
             batch.encodedEntries =
-                    batch.entries.stream().map(EncodedEntry::encodeEntry).toList();
+                    entries.stream().map(EncodedEntry::encodeEntry).toList();
             byte[] payload = EncodedEntry.encodeBatch(batch.encodedEntries);
             batch.payload = payload;
             uncommittedBytes.addAndGet(payload.length);

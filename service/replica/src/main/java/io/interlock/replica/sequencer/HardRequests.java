@@ -7,6 +7,7 @@ import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.SearchHints;
 import io.interlock.core.state.InterlockState;
 import io.interlock.replica.admission.RequestPriority;
+import io.interlock.replica.archiving.ReceiptKey;
 import io.interlock.replica.commit.ReplicaContext;
 import io.interlock.replica.workers.StateWorkers;
 import io.interlock.transport.Cancellable;
@@ -100,6 +101,11 @@ final class HardRequests {
     boolean deferRepetition(QueuedRequest request) {
         Search search = searchBySubmission.isEmpty() ? null : searchBySubmission.get(request.submission());
         return search != null && search.repetitions.add(request);
+    }
+
+    boolean hasRequestWithKeyOf(QueuedRequest request) {
+        ReceiptKey key = ReceiptKey.of(request.submission());
+        return searchBySubmission.keySet().stream().anyMatch(other -> Objects.equals(ReceiptKey.of(other), key));
     }
 
     /** Returns whether a search would start soon, or an urgent one at once. A single worker is left to hard requests. */

@@ -59,6 +59,7 @@ public final class Sequencer {
     private final SpeculativeState speculative;
     private final FairQueue<QueuedRequest> queue;
     private final HardRequests hardRequests;
+    private final DelegatedCommands delegatedCommands;
     private final OffloadPolicy offloadPolicy;
     private final QueueDelayLimit delayLimit = new QueueDelayLimit();
 
@@ -78,6 +79,7 @@ public final class Sequencer {
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
         hardRequests = new HardRequests(
                 context, workers, pipeline, this::resumeRequest, this::handleRequest, this::schedulePass);
+        delegatedCommands = new DelegatedCommands(context, pipeline, speculative);
         offloadPolicy = new OffloadPolicy(context.getLoop().getMonotonicTimeNs());
         speculative.startTerm(incarnation);
         pipeline.appendOpenBatch();
@@ -184,6 +186,7 @@ public final class Sequencer {
     public void advanceTime() {
         speculative.advanceTime();
         pipeline.appendOpenBatch();
+        delegatedCommands.updateWorkers();
     }
 
     /** Passes the effects of each entry to {@code listener} at its commit, in order with the other commit actions. */
@@ -203,7 +206,7 @@ public final class Sequencer {
         speculative
                 .getRecords()
                 .removeRecords(context.committed().getAppliedSummary().version());
-        if (!queue.isEmpty()) {
+        if (!queue.isEmpty() || delegatedCommands.hasReturnedRequest()) {
             schedulePass();
         }
     }
@@ -237,10 +240,16 @@ public final class Sequencer {
                 count++) {
             if (hardRequests.hasPendingAttempt()) {
                 hardRequests.makeNextAttempt();
+            } else if (delegatedCommands.hasReturnedRequest()) {
+                handleRequest(delegatedCommands.takeReturnedRequest());
             } else {
-                handleRequest(Objects.requireNonNull(queue.poll()));
+                QueuedRequest request = Objects.requireNonNull(queue.poll());
+                if (needsDecision(request) && !tryDelegate(request)) {
+                    startDecision(request);
+                }
             }
         }
+        delegatedCommands.sendEntries();
         pipeline.appendOpenBatch();
         if (context.getLoop().getMonotonicTimeNs() - startNs >= durationNs) {
             // Unlike a queued task, a timer runs only after the loop has read the gateways' sockets again.
@@ -252,7 +261,9 @@ public final class Sequencer {
     }
 
     private boolean canDecideRequest() {
-        return hardRequests.hasPendingAttempt() || (!queue.isEmpty() && !pipeline.isFull());
+        return hardRequests.hasPendingAttempt()
+                || delegatedCommands.hasReturnedRequest()
+                || (!queue.isEmpty() && !pipeline.isFull());
     }
 
     /** Shedding only at a user's turn would let the backlog of a user with several requests in each round grow. */
@@ -268,10 +279,21 @@ public final class Sequencer {
     }
 
     private void handleRequest(QueuedRequest request) {
-        long nowMs = speculative.readLogTimeMs();
-        if (!needsDecision(request)) {
-            return;
+        if (needsDecision(request)) {
+            startDecision(request);
         }
+    }
+
+    /** Delegation costs a permit a second commit, so the state thread decides a command itself if none waits behind it. */
+    private boolean tryDelegate(QueuedRequest request) {
+        return !queue.isEmpty()
+                && delegatedCommands.canDelegate(request)
+                && !hardRequests.hasRequestWithKeyOf(request)
+                && delegatedCommands.tryDelegate(request);
+    }
+
+    private void startDecision(QueuedRequest request) {
+        long nowMs = speculative.readLogTimeMs();
         if (offloadPolicy.shouldOffload(
                         request.submission().request(), context.getLoop().getMonotonicTimeNs())
                 && hardRequests.hasSpareCapacity(request.priority())) {
@@ -289,7 +311,9 @@ public final class Sequencer {
 
     /** Returns false after it has answered {@code request}, or has deferred it behind the request that it repeats. */
     private boolean needsDecision(QueuedRequest request) {
-        return !answerWithoutDeciding(request) && !hardRequests.deferRepetition(request);
+        return !delegatedCommands.deferRepetition(request)
+                && !answerWithoutDeciding(request)
+                && !hardRequests.deferRepetition(request);
     }
 
     private boolean resumeRequest(QueuedRequest request, SearchAttempt attempt) {

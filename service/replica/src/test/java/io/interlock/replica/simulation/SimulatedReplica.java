@@ -75,7 +75,7 @@ public final class SimulatedReplica {
         return process;
     }
 
-    /** Returns the one thread of both workers, which verify decisions and search for hard requests. */
+    /** Returns the one thread of all workers, which verify decisions, search for hard requests and refuse commands. */
     public PausableExecutor getWorker() {
         return worker;
     }
@@ -141,6 +141,7 @@ public final class SimulatedReplica {
                 process,
                 diskExecutor,
                 diskExecutor,
+                List.of(worker, worker),
                 List.of(worker, worker),
                 network,
                 new ObservedLog(process, log, observers),

@@ -57,6 +57,9 @@ public final class ReplicaProcess implements AutoCloseable {
     /** Each worker has a copy of the state, and applies every entry. */
     private static final int MAX_WORKER_COUNT = 6;
 
+    private static final int CORES_PER_REFUSAL_THREAD = 4;
+    private static final int MAX_REFUSAL_THREAD_COUNT = 3;
+
     private static final Executor START_UP_EXECUTOR =
             task -> Thread.ofPlatform().name("start-up").daemon().start(task);
 
@@ -151,10 +154,10 @@ public final class ReplicaProcess implements AutoCloseable {
         Executor encoderExecutor = createExecutor("log-encoder", 1);
         Executor backgroundExecutor = createExecutor("background", BACKGROUND_THREAD_COUNT);
         Executor queryExecutor = createExecutor("query", QueryClass.countWorkers());
-        int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() * 2 / 3, 1, MAX_WORKER_COUNT);
-        List<Executor> workerThreads = Stream.generate(() -> createExecutor("worker", 1))
-                .limit(workerCount)
-                .toList();
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        List<Executor> workerThreads = createThreads("worker", Math.clamp(coreCount * 2 / 3, 1, MAX_WORKER_COUNT));
+        List<Executor> refusalThreads =
+                createThreads("refusal", Math.min(coreCount / CORES_PER_REFUSAL_THREAD, MAX_REFUSAL_THREAD_COUNT));
         Executor committedExecutor = createExecutor("committed", 1);
         EventLoop gatewayLoop = addResource(new NettyEventLoop("gateway-io"));
         EventLoop consensusLoop = addResource(new NettyEventLoop("consensus"));
@@ -184,6 +187,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 backgroundExecutor,
                 queryExecutor,
                 workerThreads,
+                refusalThreads,
                 network,
                 log,
                 archive,
@@ -198,6 +202,12 @@ public final class ReplicaProcess implements AutoCloseable {
     private void reportFatalError(String message, Throwable cause) {
         LOGGER.error("The replica has stopped: {}", message, cause);
         fatalError.complete(message);
+    }
+
+    private List<Executor> createThreads(String threadName, int threadCount) {
+        return Stream.generate(() -> createExecutor(threadName, 1))
+                .limit(threadCount)
+                .toList();
     }
 
     /** The queue has no limit of its own, because each user of an executor bounds its pending tasks. */
