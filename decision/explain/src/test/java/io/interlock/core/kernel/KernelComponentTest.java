@@ -35,6 +35,7 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.topology.TopologyState;
+import io.interlock.oracle.TestCommand;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
@@ -89,11 +90,29 @@ class KernelComponentTest {
 
         for (Reading reading : List.of(Reading.CLOSED, Reading.OPEN, Reading.CLOSED)) {
             state.setReading(earth, reading);
+            if (reading == Reading.OPEN) {
+                // Only a change of its own device makes the index examine an unproven permit again.
+                state.putOutstanding(createPermit(close));
+            }
             index.applyChanges(checker);
 
             assertThat(index.getWatchers(earth).contains(device)).isEqualTo(reading == Reading.OPEN);
             assertThat(index.getUnprovenGroups().containsKey(device)).isEqualTo(reading == Reading.CLOSED);
         }
+    }
+
+    @Test
+    void discardsTheRenewalsOfEndedPermits() {
+        TestNetworkBuilder builder = new TestNetworkBuilder().addSource("G", "a");
+        IntStream.range(0, 20).forEach(index -> builder.addBreaker("B" + index, "a", "b" + index, Position.CLOSED));
+        Scenario feeders = new Scenario(builder.buildDefinition());
+        Kernel kernel = feeders.getState().getKernel();
+
+        IntStream.range(0, 20).forEach(index -> feeders.addPermit(TestCommand.openDevice("B" + index)));
+        assertThat(kernel.renewSupports(feeders.getModes(), claim -> List.of())).isTrue();
+
+        IntStream.range(0, 20).forEach(index -> feeders.removePermit(TestCommand.openDevice("B" + index)));
+        assertThat(kernel.renewSupports(feeders.getModes(), claim -> List.of())).isFalse();
     }
 
     @Test

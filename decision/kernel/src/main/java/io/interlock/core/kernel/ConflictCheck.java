@@ -66,6 +66,7 @@ final class ConflictCheck {
         List<Claim> conflicts = new ArrayList<>();
         for (Map.Entry<Obligation, Long> candidate : listCandidates().entrySet()) {
             Claim conflict = findConflict(candidate.getKey(), candidate.getValue());
+            index.updateDevice(candidate.getKey().movement().device());
             if (conflict != null) {
                 conflicts.add(conflict);
                 if (!conflict.isPreemptedBy(movement) && checker.prover().endsSearch(conflict)) {
@@ -181,7 +182,8 @@ final class ConflictCheck {
         Facts view = obligation.selectReadings(rules.facts());
         Facts moved = addPermit(view);
         // That the permit still passes is the simplest claim, and its support can be kept.
-        BooleanSupplier stillPasses = () -> index.proveObligation(obligation, Kind.PERMIT_STILL_PASSES, moved, checker);
+        BooleanSupplier stillPasses =
+                () -> index.cache.proveObligation(obligation, Kind.PERMIT_STILL_PASSES, moved, checker);
         boolean defersCondition = condition == Condition.VIOLATES_STATE_RULE
                 && !conditions.containsKey(condition)
                 && deferralCount++ < MAX_DEFERRAL_COUNT;

@@ -15,13 +15,12 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 
 /**
  * Finds the permits that a command may endanger where it has no bounded region. Each obligation in the {@link
@@ -45,8 +44,8 @@ final class PermitIndex {
     private final Int2LongMap unprovenGroupsByDevice = new Int2LongLinkedOpenHashMap();
     private final Int2ObjectMap<List<ExposureTable.Row>> rowsByPermitType = new Int2ObjectOpenHashMap<>();
 
-    /** The obligations without a support, for which none has been searched yet. */
-    private final SequencedSet<Obligation> renewalQueue = new LinkedHashSet<>();
+    /** The devices with an obligation that has no support, and for which none has been searched yet. */
+    private final IntLinkedOpenHashSet renewalQueue = new IntLinkedOpenHashSet();
 
     private long changeCount = Integer.MIN_VALUE;
 
@@ -73,14 +72,15 @@ final class PermitIndex {
         devices.forEach(this::updateDevice);
         checker.traversal().getMeter().addSteps((long) STEPS_PER_DEVICE * devices.size());
         for (int count = 0; count < MAX_RENEWALS_PER_CHECK && !renewalQueue.isEmpty(); count++) {
-            Obligation obligation = renewalQueue.removeFirst();
-            Facts facts = obligation.selectReadings(current);
-            if (cache.findSupport(obligation, facts) != null) {
-                // Another copy of the state has found it.
-                updateDevice(obligation.movement().device());
-            } else if (state.getOutstanding(obligation.movement().device()).contains(obligation.permit())) {
-                proveObligation(obligation, Claim.Kind.PERMIT_PASSES, facts, checker);
+            int device = renewalQueue.removeFirstInt();
+            for (Obligation obligation : listObligations(device, unprovenGroupsByDevice.get(device))) {
+                Facts facts = obligation.selectReadings(current);
+                // Another copy of the state may have found a support. Few permits in a silent station have one.
+                if (cache.findSupport(obligation, facts) == null && !Status.isSilent(facts.getStatus(device))) {
+                    cache.proveObligation(obligation, Claim.Kind.PERMIT_PASSES, facts, checker);
+                }
             }
+            updateDevice(device);
         }
         return !renewalQueue.isEmpty();
     }
@@ -115,31 +115,23 @@ final class PermitIndex {
         return unprovenGroupsByDevice;
     }
 
-    /** Returns whether {@code obligation} is proven on {@code facts}, and keeps the support for later commands. */
-    boolean proveObligation(Obligation obligation, Claim.Kind kind, Facts facts, ClaimChecker checker) {
-        Support support = checker.findSupport(obligation.createClaim(kind, facts));
-        if (support != null) {
-            cache.putSupport(obligation, support);
-            updateDevice(obligation.movement().device());
-        }
-        return support != null;
-    }
-
-    private void updateDevice(int device) {
+    /** Files {@code device} by the supports that are cached now. */
+    void updateDevice(int device) {
         IntList blocks = new IntArrayList();
-        long previousGroups = unprovenGroupsByDevice.remove(device);
+        long unprovenGroups = 0;
         for (Obligation obligation : listObligations(device, ExposureTable.INDEXED_GROUPS)) {
-            Facts facts = obligation.selectReadings(current);
-            Support support = cache.findSupport(obligation, facts);
-            if (support != null) {
+            Support support = cache.findSupport(obligation, obligation.selectReadings(current));
+            if (support == null) {
+                unprovenGroups |= obligation.groupMask() & ExposureTable.INDEXED_GROUPS;
+            } else {
                 support.addBlocksTo(blocks);
-                continue;
             }
-            unprovenGroupsByDevice.put(device, unprovenGroupsByDevice.get(device) | obligation.groupMask());
-            // Few permits in a silent station have a proof.
-            if ((obligation.groupMask() & ~previousGroups) != 0 && !Status.isSilent(facts.getStatus(device))) {
-                renewalQueue.add(obligation);
-            }
+        }
+        if (unprovenGroups == 0) {
+            unprovenGroupsByDevice.remove(device);
+            renewalQueue.remove(device);
+        } else if ((unprovenGroups & ~unprovenGroupsByDevice.put(device, unprovenGroups)) != 0) {
+            renewalQueue.add(device);
         }
         IntList previous = state.getOutstanding(device).isEmpty()
                 ? blocksByDevice.remove(device)

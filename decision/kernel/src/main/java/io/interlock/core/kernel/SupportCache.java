@@ -47,6 +47,15 @@ final class SupportCache {
         supports.forEach((rule, support) -> putEntry(command, ~rule.ordinal(), support));
     }
 
+    /** Returns whether {@code obligation} is proven on {@code facts}, and keeps the support for later commands. */
+    boolean proveObligation(Obligation obligation, Claim.Kind kind, Facts facts, ClaimChecker checker) {
+        Support support = checker.findSupport(obligation.createClaim(kind, facts));
+        if (support != null) {
+            putSupport(obligation, support);
+        }
+        return support != null;
+    }
+
     /** {@code support} proves {@code obligation}. */
     void putSupport(Obligation obligation, Support support) {
         putEntry(obligation.permit().command(), obligation.category().getNumber(), support);

@@ -15,7 +15,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Prints the work and the CPU time of the requests in traces, and updates the figures that CI compares with. */
+/** Prints the work, CPU time and allocation of the requests in traces, and updates the figures that CI compares with. */
 @CommandLine.Command(name = "replay", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class ReplayBenchmark implements Callable<Integer> {
     @Parameters(paramLabel = "TRACE", description = "Trace files, or directories of them.")
@@ -46,7 +46,7 @@ public final class ReplayBenchmark implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         System.out.println("trace                  requests permitted undecided |"
-                + " steps: mean      p99      max | CPU us: mean   p50    p99    max");
+                + " steps: mean      p99      max | CPU us: mean   p50    p99    max | kB: mean");
         for (Path path : paths) {
             for (Path file : listTraceFiles(path)) {
                 measureTrace(file);
@@ -70,7 +70,7 @@ public final class ReplayBenchmark implements Callable<Integer> {
                 .toArray();
         System.out.printf(
                 Locale.ROOT,
-                "%-24s %6d %9d %9d | %11d %8d %8d | %12.0f %5d %6d %6d%n",
+                "%-24s %6d %9d %9d | %11d %8d %8d | %12.0f %5d %6d %6d | %8d%n",
                 file.getFileName().toString().replace(Trace.FILE_SUFFIX, ""),
                 figures.requestCount(),
                 figures.permittedCount(),
@@ -81,7 +81,8 @@ public final class ReplayBenchmark implements Callable<Integer> {
                 Arrays.stream(timesUs).average().orElseThrow(),
                 getQuantile(timesUs, 0.5),
                 getQuantile(timesUs, 0.99),
-                getQuantile(timesUs, 1));
+                getQuantile(timesUs, 1),
+                passes.getLast().allocatedBytes() / 1000 / figures.requestCount());
         if (updatesFigures) {
             Files.writeString(WorkFigures.getFile(file), Json.format(figures) + "\n");
         }

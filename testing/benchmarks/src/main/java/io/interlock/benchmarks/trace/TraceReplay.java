@@ -1,5 +1,6 @@
 package io.interlock.benchmarks.trace;
 
+import com.sun.management.ThreadMXBean;
 import io.interlock.benchmarks.check.Grids;
 import io.interlock.core.api.Reason;
 import io.interlock.core.api.RuleModes;
@@ -10,19 +11,19 @@ import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.LongSummaryStatistics;
 
-/** The work and the CPU time of each request in one replay of a {@link Trace}, from empty caches. */
-record TraceReplay(long[] stepCounts, long[] cpuTimesNs, int permittedCount, int undecidedCount) {
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+/** The work, CPU time and allocation of the requests in one replay of a {@link Trace}, from empty caches. */
+record TraceReplay(long[] stepCounts, long[] cpuTimesNs, long allocatedBytes, int permittedCount, int undecidedCount) {
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     static TraceReplay replayTrace(Trace trace) {
         TopologyState state = Grids.createNormalState(trace.model());
         CommandEvaluator evaluator = new CommandEvaluator(state, RuleModes.DEFAULTS, point -> 100);
         LongList stepCounts = new LongArrayList();
         LongList cpuTimesNs = new LongArrayList();
+        long allocatedBytes = 0;
         int permittedCount = 0;
         int undecidedCount = 0;
         for (Trace.Event event : trace.events()) {
@@ -30,16 +31,19 @@ record TraceReplay(long[] stepCounts, long[] cpuTimesNs, int permittedCount, int
                 case Trace.Change change -> change.action().accept(state);
                 case Trace.Request(Command command, String permitId) -> {
                     long firstStep = state.getWorkMeter().getStepCount();
+                    allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
                     long startNs = THREADS.getCurrentThreadCpuTime();
                     Verdict verdict = Grids.decideCommand(evaluator, trace.model(), command, permitId);
                     cpuTimesNs.add(THREADS.getCurrentThreadCpuTime() - startNs);
+                    allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
                     stepCounts.add(state.getWorkMeter().getStepCount() - firstStep);
                     permittedCount += verdict.approval() == null ? 0 : 1;
                     undecidedCount += isUndecided(verdict) ? 1 : 0;
                 }
             }
         }
-        return new TraceReplay(stepCounts.toLongArray(), cpuTimesNs.toLongArray(), permittedCount, undecidedCount);
+        return new TraceReplay(
+                stepCounts.toLongArray(), cpuTimesNs.toLongArray(), allocatedBytes, permittedCount, undecidedCount);
     }
 
     WorkFigures getFigures() {

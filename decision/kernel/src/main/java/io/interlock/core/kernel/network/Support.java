@@ -73,10 +73,13 @@ public final class Support {
 
     /** Adds to {@code blocks} those of the keys that it lacks. */
     public void addBlocksTo(IntList blocks) {
+        int previous = -1;
         for (int key : keys) {
-            if (blocks.lastIndexOf(key / BLOCK_SIZE) < 0) {
-                blocks.add(key / BLOCK_SIZE);
+            int block = key / BLOCK_SIZE;
+            if (block != previous && blocks.lastIndexOf(block) < 0) {
+                blocks.add(block);
             }
+            previous = block;
         }
     }
 

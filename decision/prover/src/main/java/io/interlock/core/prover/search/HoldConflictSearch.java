@@ -14,7 +14,7 @@ import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
-import io.interlock.core.kernel.network.Facts;
+import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.GridModel;
@@ -24,7 +24,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,14 +41,20 @@ final class HoldConflictSearch {
     private static final int MAX_REGION_STEPS = 4_096;
 
     private final Claim claim;
+    private final SwitchMovement command;
+    private final OutstandingCommand permit;
+    private final Workspace workspace;
     private final Bounds bounds;
     private final Budget budget;
     private int regionStepLimit;
 
-    HoldConflictSearch(Claim claim, Bounds bounds, Budget budget) {
+    HoldConflictSearch(Claim claim, SwitchMovement command, Bounds bounds, Budget budget) {
         this.claim = claim;
         this.bounds = bounds;
         this.budget = budget;
+        this.command = command;
+        permit = requireNonNull(claim.permit());
+        workspace = budget.getWorkspace();
     }
 
     /** After {@link #findSolution} has failed, returns the steps in which the region of the permit or command probably ends. */
@@ -60,53 +65,46 @@ final class HoldConflictSearch {
     /** Returns null if the claim needs the general search. The permit violates the hold in {@code knownViolation}. */
     @Nullable
     Solution findSolution(Solution.@Nullable Witness knownViolation) {
-        Facts facts = claim.facts();
-        GridModel model = facts.getModel();
-        int device = facts.replacedKey();
-        SwitchMovement permit =
-                SwitchMovement.of(model, requireNonNull(claim.permit()).command());
-        if (isInSmallRegion(permit, device)) {
+        GridModel model = claim.facts().getModel();
+        SwitchMovement permitted = SwitchMovement.of(model, permit.command());
+        if (workspace.holdViolations.findWorld(permit) == null && isInSmallRegion(permitted)) {
             return null;
         }
-        if (knownViolation != null && !knownViolation.activePoints().contains(device)) {
-            return extendWitness(knownViolation, device);
+        if (knownViolation != null && !knownViolation.activePoints().contains(command.device())) {
+            return extendWitness(knownViolation);
         }
-        Formula violation = Rules.getRule(claim.rule()).defineEndangerment(permit, RuleScope.of(model));
-        Bounds opened = new Bounds(new WorldSet(facts.withStatus(device, 0)), budget.getWorkspace());
-        Solution first = budget.getWorkspace()
-                .getSolver()
-                .solveFormula(violation, opened, new Budget(budget.getWorkspace(), VIOLATION_SEARCH_STEPS));
-        return first instanceof Solution.Witness witness ? extendWitness(witness, device) : null;
+        Formula violation = Rules.getRule(claim.rule()).defineEndangerment(permitted, RuleScope.of(model));
+        Bounds opened = new Bounds(new WorldSet(claim.facts().withStatus(command.device(), 0)), workspace);
+        Solution solution =
+                workspace.getSolver().solveFormula(violation, opened, new Budget(workspace, VIOLATION_SEARCH_STEPS));
+        return solution instanceof Solution.Witness witness ? extendWitness(witness) : null;
     }
 
-    /** Returns whether a short search shows that {@code permit} reaches {@code device} only through a source. */
-    private boolean isInSmallRegion(SwitchMovement permit, int device) {
-        Workspace workspace = budget.getWorkspace();
-        int slot = permit.device() % workspace.largeRegionPermits.length;
-        if (Objects.equals(workspace.largeRegionPermits[slot], claim.permit())) {
-            return false;
-        }
+    /** Returns whether a short search shows that {@code permitted} reaches the command only through a source. */
+    private boolean isInSmallRegion(SwitchMovement permitted) {
         IntList nodes = new IntArrayList();
         long firstStep = budget.getUsedSteps();
         if (!workspace
                 .traversal()
                 .visitRegion(
                         bounds.getWorlds(),
-                        Frame.CONDUCTING.withPosition(device, false),
-                        permit.getTerminals(),
+                        command.getFrameAfter(),
+                        permitted.getTerminals(),
                         new Barrier(SOURCE),
                         MIN_REGION_STEPS,
                         nodes::add)) {
-            workspace.largeRegionPermits[slot] = claim.permit();
+            workspace.holdViolations.putWorld(permit, IntList.of());
             return false;
         }
         regionStepLimit = (int) (budget.getUsedSteps() - firstStep);
-        GridModel model = claim.facts().getModel();
-        return !nodes.contains(model.getNode1(device)) && !nodes.contains(model.getNode2(device));
+        return !nodes.contains(command.node1()) && !nodes.contains(command.node2());
     }
 
-    /** {@code witness} violates the hold with {@code device} open. */
-    private @Nullable Solution extendWitness(Solution.Witness witness, int device) {
+    /** {@code witness} violates the hold with the command's device open. */
+    private @Nullable Solution extendWitness(Solution.Witness witness) {
+        if (workspace.holdViolations.findWorld(permit) != null) {
+            workspace.holdViolations.putWorld(permit, witness.activePoints());
+        }
         List<Atom> absences = witness.literals().stream()
                 .filter(literal -> !literal.isPositive() && !literal.atom().isConnection())
                 .map(Literal::atom)
@@ -114,39 +112,34 @@ final class HoldConflictSearch {
         if (absences.isEmpty()) {
             return null;
         }
-        GridModel model = claim.facts().getModel();
-        Frame frame = absences.getFirst().frame().withPosition(device, false);
-        DisjointPaths.Result result = routeSupply(witness, absences, frame, device);
+        Frame frame = absences.getFirst().frame().withPosition(command.device(), false);
+        DisjointPaths.Result result = routeSupply(witness, absences, frame);
         return switch (result) {
             case DisjointPaths.Routed(IntList points) -> {
                 points.addAll(0, witness.activePoints());
                 yield FormulaTree.evaluateWorld(claim.formula(), bounds, points, budget);
             }
             case DisjointPaths.CutVertex(int node) ->
-                splitOnAtom(((Literal) frame.connects(node, model.getNode1(device))).atom());
+                splitOnAtom(((Literal) frame.connects(node, command.node1())).atom());
             case null -> null;
         };
     }
 
-    /** Routes a path through {@code device} that makes one of {@code absences} true. All have the same frame. */
-    private DisjointPaths.@Nullable Result routeSupply(
-            Solution.Witness witness, List<Atom> absences, Frame frame, int device) {
+    /** Routes a path through the command's device that makes one of {@code absences} true. All have the same frame. */
+    private DisjointPaths.@Nullable Result routeSupply(Solution.Witness witness, List<Atom> absences, Frame frame) {
         GridModel model = claim.facts().getModel();
-        Workspace workspace = budget.getWorkspace();
         ComponentGraph graph = new ComponentGraph(
                 workspace, bounds.getWorlds().withValues(witness.activePoints(), true), frame, absences);
         IntSet targets = new IntArraySet();
         absences.forEach(atom -> targets.add(graph.findComponent(atom.start())));
         StationGraph stations = workspace.guide().getStationGraph();
         int permitStation = model.getNodeStation(absences.getFirst().start());
-        byte[] distances = stations.computeDistances(IntList.of(permitStation), model.getPointStation(device));
+        byte[] distances =
+                stations.computeDistances(IntList.of(permitStation), model.getPointStation(command.device()));
         // A zone must also lack loads, which are always near.
         IntUnaryOperator supplyDistance = frame.view() == View.ISOLATION ? station -> 0 : stations::getSourceDistance;
         DisjointPaths.Result result = new DisjointPaths(graph, model, targets)
-                .findPaths(
-                        IntList.of(model.getNode1(device), model.getNode2(device)),
-                        supplyDistance,
-                        station -> distances[station]);
+                .findPaths(command.getTerminals(), supplyDistance, station -> distances[station]);
         regionStepLimit = Math.min(MAX_REGION_STEPS, 4 * graph.getVisitedNodeCount());
         return result;
     }
@@ -154,17 +147,17 @@ final class HoldConflictSearch {
     private @Nullable Solution splitOnAtom(Atom atom) {
         List<Step> steps = new ArrayList<>(List.of(new Step.AtomSplit(atom)));
         for (boolean isPositive : new boolean[] {false, true}) {
-            Solution solution =
-                    solveFormula(new Junction(true, List.of(claim.formula(), new Literal(atom, isPositive))), bounds);
+            Solution solution = workspace
+                    .getSolver()
+                    .solveFormula(
+                            new Junction(true, List.of(claim.formula(), new Literal(atom, isPositive))),
+                            bounds,
+                            budget);
             if (!(solution instanceof Solution.Proof proof)) {
                 return solution instanceof Solution.Witness ? solution : null;
             }
             steps.addAll(proof.steps());
         }
         return new Solution.Proof(steps);
-    }
-
-    private Solution solveFormula(Formula formula, Bounds scope) {
-        return budget.getWorkspace().getSolver().solveFormula(formula, scope, budget);
     }
 }

@@ -137,7 +137,7 @@ public final class ProofSearch implements Prover {
             return 0;
         }
         Budget budget = new Budget(workspace, Math.min(remainingConflictSteps, SHORT_SEARCH_STEPS));
-        HoldConflictSearch search = new HoldConflictSearch(conflict, getBounds(conflict.facts()), budget);
+        HoldConflictSearch search = new HoldConflictSearch(conflict, command, getBounds(conflict.facts()), budget);
         Solution routed = earlySolutions.computeIfAbsent(conflict, unused -> search.findSolution(lastViolation));
         remainingConflictSteps -= budget.getUsedSteps();
         return routed == null ? search.getRegionStepLimit() : 0;
@@ -287,6 +287,12 @@ public final class ProofSearch implements Prover {
                 && lastViolation != null
                 && Rules.getRule(claim.rule()).isDefinedOnOneWorld()) {
             suggestWorld(claim, lastViolation.activePoints());
+        }
+        IntList earlierWorld = claim.kind() == Claim.Kind.PERMIT_STILL_PASSES && claim.rule() == ReasonCode.TAGGED
+                ? workspace.holdViolations.findWorld(requireNonNull(claim.permit()))
+                : null;
+        if (earlierWorld != null) {
+            suggestWorld(claim, earlierWorld);
         }
         Solution known = earlySolutions.remove(claim);
         Solution solution = known != null ? known : solveWithin(claim.formula(), claim.facts(), budget);

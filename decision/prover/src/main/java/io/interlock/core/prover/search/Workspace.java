@@ -3,9 +3,7 @@ package io.interlock.core.prover.search;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.NetworkState;
-import io.interlock.core.kernel.network.OutstandingCommand;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** What the searches on one state share. Not thread-safe. */
 public final class Workspace {
@@ -16,9 +14,7 @@ public final class Workspace {
 
     final ArrayPool pool = new ArrayPool();
     final IslandCache islands = new IslandCache();
-
-    /** Some permits whose unsupplied surroundings were large at a recent check. Direct-mapped by device. */
-    final @Nullable OutstandingCommand[] largeRegionPermits = new OutstandingCommand[251];
+    final HoldViolationCache holdViolations = new HoldViolationCache();
 
     private final Traversal traversal;
     private final EarthIndex earthIndex;
