@@ -109,3 +109,14 @@ The target is 10,000 decisions a second on a large machine.
 | --- | --- | --- |
 | `--command-rate 2500 --ramp-up 15 --warm-up 25`, 8 cores | 501 / 1,409 / 1,243 | 2,534 / 2,501 / 2,498 |
 | `--command-rate 10000`, 32 cores, measured separately | 3,265, in one run before the last conflict optimizations | 10,100 |
+
+## Openings that stay blocked for longer than an operating window
+
+A run of ten minutes reported an opening that stayed blocked for 70.7 s. That figure runs from the first request to the last refusal, over
+all the permits that block it in turn. A second run (`--seed 61`, 10,000 updates/s, 4 shared cores) reported 55.6 s, and its archive shows why:
+
+- That breaker was `DEVICE_RESERVED` by three successive ISSUED permits of its own. The first two were never dispatched.
+- Seven other breakers were refused over 33 to 90 s, each by two or three successive permits. An ISSUED permit blocks for at most its 30 s.
+- 125 refusals named a dispatched command, at most 32.7 s after its dispatch: the window of 32 s, plus the allowance for a clock that is 2% fast and its error.
+
+So no limit is exceeded. Nothing bounds such a chain, because a refused opening reserves nothing. The refusal names the holder, who can dispatch or cancel.

@@ -117,7 +117,7 @@ A trace of every check showed that the loads of seeds 36 and 54 were reachable. 
 | Isolate an unknown breaker between two routes. Each new plan had again counted the busbar behind it as possibly live | 0 | 1 | 0 | 1 | 1 | 208, 49 |
 
 Seeds 181 to 300 were then run as new data: 48 of 117,635 loads were missed, and one seed misses the target. In seed 227 (97.85%) the
-plan isolates a tapped line that the reference uses for 18 loads. Whether the rules permit its use was not established.
+plan isolates a tapped line that the reference uses for 18 loads. The last section fixes that.
 
 **French storms.** Most missed loads have a second line disconnector, normally open, as their only standby supply. The planner took
 each normally open disconnector for the isolation of equipment out of service. It is now a tie if both sides are normally supplied.
@@ -132,7 +132,7 @@ Seeds 1 to 300 of the generated grid are unchanged.
 
 Without an overlay, the model has no synchronizer and lacks 16,000 disconnectors. The reference then counts loads beside a generator
 breaker with an unknown position, which no rule lets anyone energize, and loads in silent stations, which have no earthing switch to exclude them.
-The two refusals are still open. Both depend on a switch in a silent station, where `StepDependencies` stops looking.
+The last section fixes the two refusals.
 
 Seed 2 also showed a load that went dark unannounced: it kept another possible path. The side effects now name each load behind an
 opened switch that may have carried supply. Without sensors that is 1,048 French loads, and with them none in the generated storm.
@@ -155,3 +155,33 @@ alternated; the last ran afterwards.
 | 0 | | | 9 / 11 / 11 | 76 / 204 / 42 |
 | 1, keeping commands in doubt | 0.48 / 0.66 / 0.39 | 4.4 / 2.6 / 1.1 | 18 / 83 / 11 | 102 / 339 / 65 |
 | **1, and no other sequence after a conflict** | 0.36 / 0.40 / 0.49 | 1.7 / 1.4 / 1.1 | 14 / 18 / 22 | 99 / 165 / 45 |
+
+## Dependencies beyond silent stations
+
+| Fault | Cause | Change |
+| --- | --- | --- |
+| French storm 4 without the overlay ended at a refusal | A disconnector's line was dead only after openings on the far side of a silent station | A disconnector with a certainly dead side waits for the openings that bound that side |
+| French storm 6 with it did too | The isolator of a closed earth lay behind a disconnector in travel. The search had also stopped at an idle plant, which excuses no earth that reads closed | Without a certain path to an evidently live island, a close waits for the openings that bound its possible zone |
+| Seed 227 missed 18 loads | The disconnector beside a hold could have voltage from a silent station, through a breaker on the held side | If the breakers of the usable side do not suffice, those of the blocked side open too |
+
+Passing unknown disconnectors alone did not fix the second. The first version added the larger regions to the step's footprint, which
+also orders steps that only read them:
+
+| Steps in the longest chain of orders | Mean of seeds 301 to 340 | French storms 1 to 3, with the overlay |
+| --- | --- | --- |
+| Before | 92.7 | 68, 80, 84 |
+| Larger footprints | 107.0 | 171, 103, 112 |
+| **Wait only for the bounding openings** | 92.7 | 68, 80, 84 |
+
+No step of these storms is refused. Seeds above 300 and French storms above 6 were new data.
+
+| Grid | Storms | Restored, % | Storms below 99% |
+| --- | --- | --- | --- |
+| 420 stations | 1 to 300 | 99.97 | none; the worst has 99.37 |
+| 420 stations | 301 to 400 | 99.95 | 331 (98.34) and 336 (98.57), as before this change |
+| 4,200 stations | 1 to 3 | 99.97 | none |
+| French, with the overlay | 1 to 24 | 99.35 | 6 (97.94), 8 (98.66) and 20 (98.95) |
+| French, without it | 1 to 24 | 97.71 | all; the worst has 96.67 |
+
+In seeds 331 and 336, `DISCONNECTOR_IN_TRAVEL` refuses the routes to the missed loads. In 331, one switchyard has five unknown disconnectors,
+and the planner does not try to part its busbars at the known selectors. It is not established that a permitted sequence reaches those loads.

@@ -73,3 +73,10 @@ point still becomes unknown, which voids its permits.
 A real trip during an unanswered command still blocks both switches with `ADDRESS_UNVERIFIED` (73 of 32,775 decisions in the last run).
 Withdrawing the suspicion when the command fails at once would spare some. It was not kept: the state cannot tell a command that was
 never sent from one that a station rejected and then executed on another switch.
+
+The specification requires that lock: a trip cannot be told from a wrong address, because a select may operate. A trace of a restoration
+on 60 IEC 104 stations had two suspicions. One ended after 128 ms, when the commanded breaker opened. The other was a trip 6.7 s after an
+opening whose select was never confirmed, and caused all 28 refusals. Of 62 failed commands, 6 had never been sent, and none of those led to a suspicion.
+
+One lock was not required. A chattering contact was recognized only while the command was awaited, so its second arrival released
+nothing if the command had failed in between. The suspicion itself now decides, for 60 s from the dispatch.

@@ -231,6 +231,31 @@ class InferenceTest {
         });
     }
 
+    /** A weaker condition would be sound, but would refuse commands that endanger nothing. */
+    @Test
+    void derivesTheExactGainOfAJunctionOfLiterals() {
+        forEachState(() -> {
+            int device = random.nextInt(model.getSwitchCount());
+            Facts facts = new Facts(state).withStatus(device, Status.UNKNOWN);
+            boolean isClose = random.nextBoolean();
+            Gain gain = new Gain(SwitchMovement.of(model, new Command(device, isClose ? Action.CLOSE : Action.OPEN, false)));
+            Formula first = new Literal(createAtom(Frame.CONDUCTING), isClose);
+            Formula second = new Literal(createAtom(Frame.CONDUCTING), random.nextBoolean());
+            IntList activePoints = selectPoints();
+            WorldSet moved = new WorldSet(facts).withValues(IntList.of(device), isClose).withValues(activePoints, true);
+            WorldSet unmoved = new WorldSet(facts).withValues(IntList.of(device), !isClose).withValues(activePoints, true);
+
+            // For an earthing switch, the condition also covers its reading, which no world changes.
+            if (!gain.movement().isEarthingSwitch()) {
+                for (Formula formula : List.of(allOf(first, second), anyOf(first, second))) {
+                    assertThat(holdsIn(gain.deriveFormula(formula), unmoved))
+                            .as("%s", formula)
+                            .isEqualTo(holdsIn(formula, moved) && !holdsIn(formula, unmoved));
+                }
+            }
+        });
+    }
+
     private Formula createFormula(boolean isClose) {
         int start = selectNode();
         int features = FEATURES.get(random.nextInt(2, FEATURES.size()));
