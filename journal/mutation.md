@@ -6,13 +6,16 @@
 | --- | --- | --- | --- | --- | --- |
 | 3f18a40, before 2.0.0 | 1,038 | 914 | 101 | 23 | 20 minutes, 12 threads |
 | cf77be35 with the change of 696c5bc1 | 1,183 | 1,010 | 166 | 7 | 39 minutes, 6 threads |
+| 6f0e4d0d | 1,173 | 1,048 | 122 | 3 | |
 
-No mutant in a rule's formula survived either run. The first led to `InferenceTest` and `NetworkStateTest`, which found a real
+No mutant in a rule's formula survived the first two runs. The first led to `InferenceTest` and `NetworkStateTest`, which found a real
 difference from the oracle: a replacement proof counted a device that is retained as open as part of the possible graph.
 
 In the second, many mutants of the regions survived, probably because few permits in a random network are unproven. `ExposureTest`
-withholds all supports. The tables classify the second run's survivors by reading. No completed run followed the new tests, so it is
-not confirmed that they kill these mutants.
+withholds all supports. The next two tables classify the second run's survivors by reading.
+
+A partial run on 29728dbf detected 418 of 457 mutants in `logic`, and 510 of 519 in `network`, `rules` and the other classes whose
+names do not start with C, E or P. No full run has followed the redesign of the conflict check in e335929f.
 
 ## Survivors that got a test
 
@@ -20,6 +23,7 @@ not confirmed that they kill these mutants.
 | --- | --- |
 | `ExposureTest` | The rows of `Exposure`; the extents and sides in `ExposedRegions`; `Obligation.isExempt` |
 | `KernelComponentTest` | Two conditions and the numbers of `Category`; colliding ids in `SupportCache`; watching a support that disagrees with the readings; the requirement tables; a support for a list of earths; a retained earth; the change log of retained readings; the traveling set; `Status.isSilent`; selections in `Mode` and `WorldSet`; the order of modes in `Frame`; `Formula.not`; a partial region; the hard work limit; `namesDisconnectors` |
+| `BarrierTest`, `KernelComponentTest` after the third run | The masks of `Facts`; a cache that `Kernel.copyFor` shares with another model; a copy of `NetworkState` without the sensors that are out of service |
 | `AuthorizationBindingTest` | `Authorization.getRequest` |
 
 ## Survivors that are harmless
@@ -35,13 +39,18 @@ not confirmed that they kill these mutants.
 | `ProofChecker`, `WorkMeter` | Depth or steps are miscounted | They limit work; a stack overflow issues no permit |
 | `Prover`, `hasAssumptions`, `ofIssued`, `validateScopes`, `Kernel.isIndependentOfUnknowns` | Return values | No authorization relies on them |
 
-## Survivors that are not shown to be harmless
+## The last survivors
 
-| Where | Mutation |
-| --- | --- |
-| `Barrier` | Two negated conditions of `deriveFrom`; the mask of `endsWithin` |
-| `ConflictCheck.findConflicts` | A negated condition of the early end |
-| `Facts` | The masks for retained readings and for `UNKNOWN_POINTS_ACTIVE` |
-| `Gain.constrainJunction` | The two constraints are exchanged |
-| `Kernel.copyFor`, `NetworkState` | A cache is shared with another model; a copy omits the sensors that are out of service |
-| `Traversal`, `WorldSet` | Reads are discarded in other modes, or recorded less exactly under a selection |
+After the partial run, the mutants below were neither killed nor shown to be harmless. New tests followed, and PIT ran on `Gain`, `Barrier`
+and `Traversal` of bf178e99 with only `BarrierTest`, `InferenceTest`, `TraversalTest` and `KernelComponentTest`. That takes a minute;
+with all tests, it had not ended after 35. The first two tests alone had detected 117 of 152 mutants before `BarrierTest` grew. The four detect 135.
+
+| Where | Mutation | Effect | Killed by |
+| --- | --- | --- | --- |
+| `Gain.constrainJunction` | The two constraints are exchanged | Every gain meets both, so it only adds conflicts | `InferenceTest.derivesTheExactGainOfAJunctionOfLiterals`, also applied by hand |
+| `Barrier` | Two negated conditions of `deriveFrom`; the mask of `endsWithin` | A smaller barrier, which a test of soundness cannot see | `BarrierTest.derivesEachKindOfExclusion` |
+| `Traversal` | Reads are not discarded, or only in the other modes | A larger support in mode WORLD | `TraversalTest.recordsOnlyTheOpenBoundaryAndThePathToTheBarrier` |
+| `Traversal` | The first node counts as unvisited | It is visited twice | `TraversalTest.visitsEachNodeOfAFloodFillOnce` |
+
+Of the other 17, seven lie in code that only other tests reach. Five change the order of a search, three the time at which its numbers are
+cleared, and one reads an edge twice. One is in `Barrier.isEmpty`, which only the prover calls.

@@ -238,12 +238,15 @@ class InferenceTest {
             int device = random.nextInt(model.getSwitchCount());
             Facts facts = new Facts(state).withStatus(device, Status.UNKNOWN);
             boolean isClose = random.nextBoolean();
-            Gain gain = new Gain(SwitchMovement.of(model, new Command(device, isClose ? Action.CLOSE : Action.OPEN, false)));
+            Gain gain = new Gain(
+                    SwitchMovement.of(model, new Command(device, isClose ? Action.CLOSE : Action.OPEN, false)));
             Formula first = new Literal(createAtom(Frame.CONDUCTING), isClose);
             Formula second = new Literal(createAtom(Frame.CONDUCTING), random.nextBoolean());
             IntList activePoints = selectPoints();
-            WorldSet moved = new WorldSet(facts).withValues(IntList.of(device), isClose).withValues(activePoints, true);
-            WorldSet unmoved = new WorldSet(facts).withValues(IntList.of(device), !isClose).withValues(activePoints, true);
+            WorldSet moved =
+                    new WorldSet(facts).withValues(IntList.of(device), isClose).withValues(activePoints, true);
+            WorldSet unmoved =
+                    new WorldSet(facts).withValues(IntList.of(device), !isClose).withValues(activePoints, true);
 
             // For an earthing switch, the condition also covers its reading, which no world changes.
             if (!gain.movement().isEarthingSwitch()) {

@@ -1,10 +1,12 @@
 package io.interlock.core.kernel;
 
+import static io.interlock.core.kernel.logic.Formula.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Formula.Literal;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Traversal;
@@ -58,6 +60,33 @@ class BarrierTest {
             }
         }
         assertThat(barrierCount).isGreaterThan(1_000);
+    }
+
+    /** A smaller barrier would be sound, but would reject proofs. */
+    @Test
+    void derivesEachKindOfExclusion() {
+        Frame frame = Frame.CONDUCTING;
+
+        assertThat(deriveFromLoadPath(not(frame.connects(1, 2))).nodes().toIntArray())
+                .containsExactly(2);
+        assertThat(deriveFromLoadPath(not(frame.connects(0, 1))).nodes().toIntArray())
+                .containsExactly(0);
+        assertThat(deriveFromLoadPath(not(frame.reaches(3, Feature.INFEED)))
+                        .nodes()
+                        .toIntArray())
+                .containsExactly(3);
+        assertThat(deriveFromLoadPath(not(frame.reaches(1, Feature.SOURCE))).features())
+                .isEqualTo(Feature.SOURCE);
+        assertThat(deriveFromLoadPath(not(frame.reaches(3, Feature.SOURCE))).isEmpty())
+                .isTrue();
+    }
+
+    /** Returns the barrier for a path from node 1 to a load. */
+    private Barrier deriveFromLoadPath(Formula assumption) {
+        return Barrier.deriveFrom(
+                List.of((Literal) assumption),
+                ((Literal) Frame.CONDUCTING.reaches(1, Feature.LOAD)).atom(),
+                new WorldSet(new Facts(createScenario().getState())));
     }
 
     private Scenario createScenario() {
