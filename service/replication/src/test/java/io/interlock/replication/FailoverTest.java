@@ -186,7 +186,7 @@ class FailoverTest {
         assertThat(cluster.waitUntil(() -> cluster.findLeader()
                         .filter(found -> !found.equals(leader))
                         .isPresent()))
-                .isBetween(130L, 200L);
+                .isBetween(70L, 100L);
     }
 
     @Test

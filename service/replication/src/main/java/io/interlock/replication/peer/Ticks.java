@@ -10,7 +10,9 @@ public final class Ticks {
     /** One {@code leaderTimeoutMs}. */
     public static final int LEADER_TIMEOUT = 10;
 
-    public static final int EXTENDED_LEADER_TIMEOUT = 30;
+    /** Exceeds the first collector pauses of a leader, and still leaves a cold successor time to answer. */
+    public static final int EXTENDED_LEADER_TIMEOUT = 16;
+
     public static final int HEARTBEAT_INTERVAL = 2;
 
     /** How long a leader hears no quorum before it tells its followers, and stops sending entries. */
