@@ -1,6 +1,7 @@
 package io.interlock.gateway.proxy;
 
 import io.interlock.gateway.proxy.EventBuffer.Entry;
+import io.interlock.iec104.asdu.Cause;
 import io.interlock.iec104.link.LinkLayer;
 import io.interlock.iec104.link.LinkParameters;
 import io.interlock.transport.Connection;
@@ -19,9 +20,14 @@ final class ScadaLink {
     private final EventBuffer events;
     private final LinkLayer link;
     private final Deque<Entry> queued = new ArrayDeque<>();
+    /** Confirmations of switch commands, which pass the queued events: after a STARTDT, those take hundreds of round trips. */
+    private final Deque<Entry> confirmations = new ArrayDeque<>();
+
     private final Deque<Entry> unacknowledged = new ArrayDeque<>();
     private final UnsentValues unsentValues = new UnsentValues();
     private int queuedObjectCount;
+    /** The responses to switch commands in {@link #queued}, which no confirmation may pass. */
+    private int queuedResponseCount;
 
     ScadaLink(EventLoop loop, Connection connection, LinkParameters parameters, EventBuffer events) {
         this.loop = loop;
@@ -49,6 +55,8 @@ final class ScadaLink {
         }
         if (!link.isStarted()) {
             queued.clear();
+            confirmations.clear();
+            queuedResponseCount = 0;
             queuedObjectCount = 0;
         } else if (!wasStarted) {
             events.getEntries().forEach(this::sendEntry);
@@ -78,15 +86,39 @@ final class ScadaLink {
             connection.close(MAX_QUEUED_OBJECTS + " information objects wait for the SCADA's acknowledgement");
         } else if (link.isStarted()) {
             unsentValues.recordSent(entry.asdu());
-            queued.add(entry);
-            queuedObjectCount += entry.countObjects();
+            enqueueEntry(entry);
             sendQueuedEntries();
         }
     }
 
+    /** A termination stays behind the events of its movement. */
+    private void enqueueEntry(Entry entry) {
+        queuedObjectCount += entry.countObjects();
+        if (isSwitchResponse(entry)
+                && entry.asdu().getCause() != Cause.ACTIVATION_TERMINATION
+                && queuedResponseCount == 0) {
+            confirmations.add(entry);
+        } else {
+            queued.add(entry);
+            queuedResponseCount += isSwitchResponse(entry) ? 1 : 0;
+        }
+    }
+
+    private Entry dequeueEntry() {
+        if (!confirmations.isEmpty()) {
+            return confirmations.removeFirst();
+        }
+        queuedResponseCount -= isSwitchResponse(queued.getFirst()) ? 1 : 0;
+        return queued.removeFirst();
+    }
+
+    private static boolean isSwitchResponse(Entry entry) {
+        return entry.asdu().getCategory() == RawAsdu.Category.SWITCH_COMMAND;
+    }
+
     private void sendQueuedEntries() {
-        while (!queued.isEmpty() && link.isWindowOpen()) {
-            Entry entry = queued.removeFirst();
+        while (!(confirmations.isEmpty() && queued.isEmpty()) && link.isWindowOpen()) {
+            Entry entry = dequeueEntry();
             queuedObjectCount -= entry.countObjects();
             unacknowledged.add(entry);
             link.sendAsdu(entry.asdu().getBytes(), loop.getMonotonicTimeNs());
