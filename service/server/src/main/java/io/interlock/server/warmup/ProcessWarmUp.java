@@ -55,11 +55,12 @@ public final class ProcessWarmUp {
         return Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             preloadCodecs();
             waitUntilFresh(replica.getService(), QUORUM_TIMEOUT, FRESHNESS_TIMEOUT);
-            if (replica.countOwnDecisions() < LOADED_DECISION_COUNT) {
-                exerciseCommandPath();
-            } else {
+            if (replica.countOwnDecisions() >= LOADED_DECISION_COUNT) {
                 LOGGER.info("Skipping the warm-up, because this replica already leads under load");
+                replica.setWarmingUp(false);
+                return;
             }
+            exerciseCommandPath();
             replica.setWarmingUp(false);
             if (getDuration().isPositive() && Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_DECISIONS) {
                 exerciseDecisions(replica, models);
