@@ -66,6 +66,7 @@ final class ConflictCheck {
         List<Claim> conflicts = new ArrayList<>();
         for (Map.Entry<Obligation, Long> candidate : listCandidates().entrySet()) {
             Claim conflict = findConflict(candidate.getKey(), candidate.getValue());
+            // The check may have found a support.
             index.updateDevice(candidate.getKey().movement().device());
             if (conflict != null) {
                 conflicts.add(conflict);
@@ -78,7 +79,10 @@ final class ConflictCheck {
     }
 
     /**
-     * For an opening, the first conflict must have the longest remaining wait. The costliest rule comes last. Devices
+     * Returns the obligations that need a proof, each with the groups in which it may be exposed. An indexed group needs no
+     * region if a support that holds with the command proves each of its obligations.
+     *
+     * <p>For an opening, the first conflict must have the longest remaining wait. The costliest rule comes last. Devices
      * are numbered by station, so near permits come first. No cache affects the order.
      */
     private Map<Obligation, Long> listCandidates() {

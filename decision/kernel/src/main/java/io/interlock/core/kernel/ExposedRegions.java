@@ -71,6 +71,7 @@ final class ExposedRegions {
                     || (exposure.supplied() & EARTH) == 0
                     || addSide(exposure, movement.node1(), IdIndex.ABSENT, points);
         }
+        // A bypass and two energized sides are the same with the terminals exchanged.
         boolean isSymmetric = exposure.spansBothSides() && exposure.lacking() == NONE;
         return !movement.changesView(exposure.view())
                 || (addSide(exposure, movement.node1(), movement.node2(), points)
@@ -137,6 +138,8 @@ final class ExposedRegions {
 
     /** Adds the points for the case that {@code near} lacks the features, or returns false. An earthing switch has no {@code far} terminal. */
     private boolean addSide(Exposure exposure, int near, int far, IntList points) {
+        // A side without a barrier includes every side with one. Each extent needs a permit or an unknown reading
+        // there.
         Region whole = getSide(exposure.view(), near, NONE, shortLimit / RADIAL_LIMIT_DIVISOR);
         // In a silent station, a lemma rarely shows more than the searches do.
         return (whole.isBounded && whole.points.isEmpty())
@@ -147,6 +150,7 @@ final class ExposedRegions {
     }
 
     private boolean addSideWithin(Exposure exposure, int near, int far, int stepLimit, IntList points) {
+        // A bounded far side may lack what it must supply. If the exposure spans both sides, either has the device.
         Region other =
                 far == IdIndex.ABSENT ? null : getSide(exposure.view(), far, NONE, stepLimit / RADIAL_LIMIT_DIVISOR);
         if (other != null

@@ -13,7 +13,7 @@ import io.interlock.core.kernel.rules.DisconnectorInTravelRule;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
 
-/** A rule that no later command may make an outstanding permit violate, on one kind of readings. */
+/** A rule that no later command may make an outstanding permit violate, on one kind of readings. {@code groupMask} is that of the {@link ExposureTable}. */
 record Obligation(OutstandingCommand permit, SwitchMovement movement, Category category, long groupMask) {
     /** An opening rule protects a permit only when it is LOCKED. */
     boolean isProtected(RuleModes modes, Facts current) {
