@@ -29,6 +29,9 @@ public final class ProofCache {
     /** A search can reuse the regions of an earlier one, so its own work does not bound that of the check. */
     private static final int MIN_CHECK_STEPS = 128;
 
+    /** A smaller world is cheap to find again, and the reason that describes it then depends on no earlier request. */
+    private static final int MIN_REFUSAL_POINTS = 16;
+
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(ENTRY_COUNT);
 
     /** If the check of {@code steps} needs more than {@code stepLimit}, a new search probably costs less. */
@@ -138,7 +141,8 @@ public final class ProofCache {
 
         @Override
         public boolean endsSearch(Claim conflict) {
-            if (search.getSolution(conflict) instanceof Solution.Witness witness) {
+            if (search.getSolution(conflict) instanceof Solution.Witness witness
+                    && witness.activePoints().size() >= MIN_REFUSAL_POINTS) {
                 entry.refusal = new Refusal(computeKey(conflict), witness.activePoints());
             }
             return search.endsSearch(conflict);
