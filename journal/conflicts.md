@@ -1,7 +1,70 @@
 # Finding the permits that a command conflicts with
 
-A command must not make an outstanding permit gain a violation. With 10,000 permits, it cannot recheck them all. The first section
-is the design of 3.0.0. The others are that of 1.0.0, which [proofs](proofs.md) replaced.
+A command must not make an outstanding permit gain a violation. With 10,000 permits, it cannot recheck them all. The first two
+sections are the design of 3.0.0, the later step first. The others are that of 1.0.0, which [proofs](proofs.md) replaced.
+
+## Regions first, and routed hold conflicts
+
+**Problem.** Conflicts were over half of the state thread in the [tenfold restoration](state-thread.md#tenfold-restoration). We recorded
+15,813 requests of one, with 5,000 holds and up to 4,050 permits. The cluster was overloaded, so only 1,200 were dispatched. We had suspected the
+index, but it was 8% of the conflicts' time. Searches for hold conflicts were 54%, lemmas 17%, and the searches of regions 7%. A few dispatched openings
+in a silent area of 15,000 nodes conflict with nearly every opening there, and each violating world took 5,000 to 13,000 steps to find.
+
+**Design.**
+
+- A close, a bypass and a portable earth find their permits in the regions alone, and compare only those permits' supports with the readings.
+  `PermitIndex` watches the rest, with one entry for each device. `ExposureTable` joins the two tables once.
+- The exposures of a command share one certain path to a source, and a bounded far side settles most of them without a lemma.
+- `HoldConflictSearch` takes a world in which the permit violates the hold, and routes the supply through the command as a flow of two
+  paths. It evaluates that world, or splits on the cut vertex. It is untrusted.
+- The kernel excludes a distant permit by one search between it and the command, on that permit's own readings. A station that fell
+  silent after the permit's check is known on those.
+- The zone of an isolated hold ends at a second held load.
+
+Mean steps of a request; the maximum in thousands. Each row adds to the row above.
+
+| Change | Routine | Crowded | 90% silent | Long tenfold |
+| --- | --- | --- | --- | --- |
+| 9087580a | 451; 20 | 2,050; 169 | 3,706; 539 | 1,622; 123 |
+| An index for open devices only; shared sides; no lemma in a silent station | 425; 20 | 2,105; 169 | 3,936; 538 | 1,580 |
+| The hold rule's formula as the zone's lemma; zones of 8,192 steps; shorter searches without a barrier | 425; 20 | 1,911; 119 | 3,328; 170 | 1,531 |
+| Routed worlds and cut vertices | | 1,948; 67 | 2,044; 187 | 1,421 |
+| The search on the permit's readings; other held loads as a barrier | 425; 20 | 1,626; 39 | 1,697; 167 | 1,297 |
+| All regions of 512 steps; four permits are proven before the state rules; a permit's violation is tried as the conflict | 422; 13 | 1,586; 55 | 1,426; 159 | 1,218 |
+
+Without the barrier of held loads, the 90% trace takes 7% more. Without the proofs before the state rules, the short tenfold trace takes 8% more, and its
+worst request 17%. Reusing the world of a permit saves 1 to 5%. No verdict of a trace changed, except that both undecided requests are permitted.
+
+Thread CPU time of `findConflicts` in us, and its allocation in kB. 9087580a and 41533eaf ran alternately on one core of a shared machine, with the replicas'
+inlining limits; a request's time is its least of three passes. The later version also has a faster search: on c5e22c51, which has only that, single
+runs gave means of 20, 104, 321, 1,123 and 308 for the first five rows.
+
+| Trace | Mean before | Mean after | p99 before | p99 after | Allocation |
+| --- | --- | --- | --- | --- | --- |
+| Routine | 22, 30, 21 | 12, 13, 12 | 181, 236, 180 | 66, 70, 65 | 14 to 6 |
+| Restoration | 134, 194, 142 | 66, 97, 64 | 1,277, 2,010, 1,331 | 719, 1,056, 683 | 66 to 19 |
+| Crowded | 403, 530, 356 | 132, 186, 124 | 7,111, 10,342, 6,579 | 1,964, 2,640, 1,835 | 119 to 36 |
+| 90% silent | 1,345, 1,614, 1,451 | 191, 299, 179 | 14,853, 19,311, 18,956 | 1,524, 2,296, 1,338 | 315 to 58 |
+| Long tenfold | 340, 478, 325 | 93, 94, 89 | 5,083, 7,610, 4,872 | 1,089, 1,081, 1,064 | 97 to 25 |
+| Blackout | 78, 113, 74 | 29, 45, 27 | 866, 1,170, 775 | 265, 398, 264 | 31 to 9 |
+| Tenfold routine, 4,000 held permits | 12, 15, 13 | 12, 10, 11 | 83, 105, 87 | 58, 49, 54 | 9 to 6 |
+
+When all 4,200 stations fall silent under 4,047 permits, the next opening takes 11 to 15 ms instead of 61 to 96, and later ones at most 1.5 instead of 5.8.
+
+**The price** is about 190 trusted lines, against the aim of a smaller kernel. A close without a bounded region, under 1% of the requests, now examines every permit.
+
+| What failed | Result |
+| --- | --- |
+| No index at all, which would have removed 120 trusted lines | 13% of the tenfold requests have an unbounded region: 1,923 us instead of 349 |
+| Regions of 30,000 steps | 14,000 steps a request, and 9% still unbounded |
+| Only the search from the permit, with 20,000 steps | The 90% trace rose from 2,044 to 2,647 steps. The command's side is usually the small one |
+| Zones of 8,192 steps, once held loads are a barrier | 5% worse than 1,024 |
+
+**Next bottlenecks.** The profile is flat: at tenfold, regions take 17%, lemmas 13%, routing 16%, proofs of permits 20% and the index's upkeep 10%.
+
+- A new copy of the state still builds its index in one request: 17 ms for 4,047 permits in compiled code, against 17 to 27 before.
+- The worst tenfold request is as slow as before, 22 to 24 ms. A close that is not proven to pass `EARTH_NOT_ISOLATED` without sensors needs a proof for each dispatched close nearby.
+- Two requests of the 90% trace spend 150,000 steps on a disconnector whose zone has many held loads, before another permit refuses them.
 
 ## Obligations, supports and regions
 

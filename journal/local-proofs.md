@@ -153,7 +153,8 @@ request has a flat profile: searching 28%, the permit index 17%, checking 14%, t
 sections 7%. So one thread cannot reach 20,000 decisions a second by tuning; [kernels on several threads](two-tiers.md) could.
 
 - **Holds in a giant silent area.** Each of up to 30 dispatched disconnectors is refuted alone, with 10,000 to 50,000 steps for
-  routing worlds and 500 for the check, although the cause lies beside the command. Both undecided requests of the 90% trace are such.
+  routing worlds and 500 for the check, although the cause lies beside the command. Both undecided requests of the 90% trace were such,
+  until [zones ended at held loads](conflicts.md#regions-first-and-routed-hold-conflicts).
 - **Two large islands** are separate only by a cut around the smaller one, 11,000 to 18,000 steps at tenfold, again for each rule
   and explanation. So is a dead grid without a live sensor. Both need component labels that the kernel maintains.
 - **An opening in a silent station** has no bounded region for `UNSYNCHRONIZED_PARALLEL`, so all such permits without a support are
