@@ -42,6 +42,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,10 @@ final class ReasonFactory {
                     : solution;
         }
         Dependency dependency = analyzeDependency(claim, solution);
+        Solution selected = dependency.dependsOnUnknown() ? selectWitness(claim, solution, mode) : solution;
+        if (!Objects.equals(selected, solution)) {
+            dependency = analyzeDependency(claim, selected);
+        }
         EvidencePath path = new EvidencePath(state, movement, dependency);
         return writer.createReason(
                 rule,
@@ -217,8 +222,9 @@ final class ReasonFactory {
 
     /** An override covers only the disconnectors that its reasons name, so an OVERRIDABLE rule gets a reason for each. */
     private List<Reason> explainDisconnectors(Claim claim, RuleMode mode) {
-        Solution solution = search.getSolution(claim);
-        List<Reason> reasons = new ArrayList<>(List.of(explainDisconnector(claim, solution, mode)));
+        Solution solution = selectWitness(claim, search.getSolution(claim), mode);
+        List<Reason> reasons = new ArrayList<>(
+                List.of(explainDisconnector(claim, solution, analyzeDependency(claim, solution), mode)));
         IntSet devices = new IntOpenHashSet();
         while (reasons.getLast().allowsOverride() && solution instanceof Solution.Witness witness) {
             devices.add(witness.elements().getInt(0));
@@ -226,15 +232,16 @@ final class ReasonFactory {
                     .defineViolation(movement, new RuleScope(model, new IntOpenHashSet(devices), IdIndex.ABSENT));
             solution = search.solveFormula(remainder, claim.facts());
             if (solution instanceof Solution.Witness) {
-                reasons.add(explainDisconnector(
-                        new Claim(claim.kind(), claim.rule(), null, claim.facts(), remainder), solution, mode));
+                // The rule as a whole is independent of the unknown readings, in whatever order its disconnectors are
+                // found.
+                Dependency dependency = Dependency.analyzeViolation(remainder, solution, claim.facts(), search, true);
+                reasons.add(explainDisconnector(claim, solution, dependency, mode));
             }
         }
         return reasons;
     }
 
-    private Reason explainDisconnector(Claim claim, Solution solution, RuleMode mode) {
-        Dependency dependency = analyzeDependency(claim, solution);
+    private Reason explainDisconnector(Claim claim, Solution solution, Dependency dependency, RuleMode mode) {
         Evidence evidence = solution instanceof Solution.Witness witness
                 ? new EvidencePath(state, movement, dependency)
                         .traceToDevice(
@@ -282,6 +289,13 @@ final class ReasonFactory {
                 MessageTemplate.UNDEFINED_AREA, List.of(Reference.ofSection(model, model.getNodeSection(terminal))));
         return writer.createReason(
                 claim.rule(), mode, dependency, new ViolationDetail(finding, Evidence.NONE, List.of()));
+    }
+
+    /** Whether a violation can be overridden must not depend on the world that a search happens to find first. */
+    private Solution selectWitness(Claim claim, Solution solution, RuleMode mode) {
+        return mode == RuleMode.OVERRIDABLE && !movement.isOpening()
+                ? search.preferIndependentWitness(claim.formula(), claim.facts(), solution)
+                : solution;
     }
 
     private Dependency analyzeDependency(Claim claim, Solution solution) {

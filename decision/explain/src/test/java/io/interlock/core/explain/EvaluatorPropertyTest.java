@@ -12,11 +12,14 @@ import io.interlock.core.api.RuleModes;
 import io.interlock.core.api.SectionColor;
 import io.interlock.core.explain.oracle.RandomScenario;
 import io.interlock.core.explain.oracle.Scenario;
+import io.interlock.core.kernel.Claim;
+import io.interlock.core.kernel.CommandRequest;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.search.ProofCodec;
+import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.topology.Coloring;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.oracle.Oracle;
@@ -228,6 +231,44 @@ class EvaluatorPropertyTest {
                         .forEach(reason -> checkReason(testCase, reason, understatementCount)));
         // A reason may say POSSIBLE where CERTAIN is costly to prove.
         assertThat(understatementCount.sum()).isLessThanOrEqualTo(SEED_COUNT / 3_000);
+    }
+
+    /** A violation may depend on an unknown reading for some positions of the permitted devices, and not for others. */
+    @Test
+    void allowsExactlyTheOverridesOfTheOracle() {
+        LongAdder overridableCount = new LongAdder();
+        forEachCase(SEED_COUNT / 2, testCase -> {
+            List<Reason> reasons = testCase.verdict().reasons();
+            if (isOpening(testCase)
+                    || reasons.isEmpty()
+                    || reasons.stream()
+                            .anyMatch(reason ->
+                                    reason.mode() == RuleMode.LOCKED || reason.code() == ReasonCode.UNDEFINED_AREA)) {
+                return;
+            }
+            TopologyState state = testCase.scenario().getState();
+            Command command = Scenario.toCommand(testCase.command(), testCase.getModel());
+            ProofSearch search = new ProofSearch(state.getWorkspace(), Integer.MAX_VALUE);
+            CommandRequest request = new CommandRequest(
+                    command, null, Map.of(), testCase.scenario().getModes());
+            for (Claim violation :
+                    state.getKernel().judgeCommand(request, search).violations()) {
+                boolean expected = testCase.oracle()
+                        .isViolationIndependentOfUnknowns(
+                                testCase.command(),
+                                OracleCode.valueOf(violation.rule().name()));
+                assertThat(reasons)
+                        .filteredOn(reason -> reason.code() == violation.rule())
+                        .extracting(Reason::allowsOverride)
+                        .containsOnly(expected);
+                assertThat(state.getKernel()
+                                .isIndependentOfUnknowns(
+                                        violation, SwitchMovement.of(testCase.getModel(), command), search))
+                        .isEqualTo(expected);
+                overridableCount.add(expected ? 1 : 0);
+            }
+        });
+        assertThat(overridableCount.sum()).isGreaterThan(SEED_COUNT / 10);
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,10 +81,7 @@ public final class ProofSearch implements Prover {
             case PASSES_WITHOUT_SENSORS -> solveBriefly(claim.formula(), claim.facts());
             case COMMAND_PASSES, NO_FURTHER_ELEMENT ->
                 selectUnknownValues(claim, solveFormula(claim.formula(), claim.facts()));
-            case INDEPENDENT_OF_UNKNOWNS, ALREADY_VIOLATED ->
-                solveFormula(not(claim.formula()), claim.facts()) instanceof Solution.Witness witness
-                        ? proveForPositions(not(claim.formula()), claim.facts(), witness.activePoints())
-                        : new Solution.Undecided();
+            case INDEPENDENT_OF_UNKNOWNS, ALREADY_VIOLATED -> proveViolation(claim);
             case PERMIT_PASSES, LEMMA ->
                 solveWithin(
                         claim.formula(),
@@ -100,6 +98,33 @@ public final class ProofSearch implements Prover {
             remainingConflictSteps = stepLimit;
         }
         return solution instanceof Solution.Proof(List<Step> steps) ? steps : List.of();
+    }
+
+    private Solution proveViolation(Claim claim) {
+        Formula violation = not(claim.formula());
+        Solution solution = solveFormula(violation, claim.facts());
+        if (claim.kind() == Claim.Kind.INDEPENDENT_OF_UNKNOWNS) {
+            solution = preferIndependentWitness(violation, claim.facts(), solution);
+        }
+        return solution instanceof Solution.Witness witness
+                ? proveForPositions(violation, claim.facts(), witness.activePoints())
+                : new Solution.Undecided();
+    }
+
+    /**
+     * Returns a witness whose permit positions satisfy {@code formula} for every value of the unknown readings, which an
+     * override needs. Returns {@code solution} if it finds none, or if a locked rule refuses the command anyway.
+     */
+    public Solution preferIndependentWitness(Formula formula, Facts facts, Solution solution) {
+        if (isRefused || !(solution instanceof Solution.Witness first)) {
+            return solution;
+        }
+        Budget budget = createShortBudget(0);
+        PositionSearch search = new PositionSearch(
+                facts,
+                worlds -> solveWithin(formula, new Bounds(worlds, workspace), budget),
+                activePoints -> proveForPositions(formula, facts, activePoints));
+        return Objects.requireNonNullElse(search.findIndependentWitness(first), first);
     }
 
     long getStepCount() {
