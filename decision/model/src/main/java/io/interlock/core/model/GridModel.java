@@ -6,9 +6,11 @@ import io.interlock.core.model.ModelDefinition.Switch;
 import io.interlock.core.model.ModelDefinition.VoltageSensor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated, immutable network with dense indices. Equal definitions compile to equal indices.
@@ -18,11 +20,11 @@ import java.util.List;
  */
 public final class GridModel {
     private final ModelDefinition definition;
-    private final IdIndex stations = new IdIndex("station");
-    private final IdIndex nodes = new IdIndex("node");
-    private final IdIndex points = new IdIndex("device");
-    private final IdIndex loads = new IdIndex("load");
-    private final IdIndex sources = new IdIndex("source");
+    private final IdIndex stations;
+    private final IdIndex nodes;
+    private final IdIndex points;
+    private final IdIndex loads;
+    private final IdIndex sources;
     private final List<Node> sortedNodes;
     private final SwitchKind[] switchKinds;
     private final int[] nodeStations;
@@ -49,13 +51,14 @@ public final class GridModel {
 
     private GridModel(ModelDefinition definition) {
         this.definition = definition;
-        definition.stations().forEach(station -> stations.addElement(station.id(), station.name()));
-        definition.loads().forEach(load -> loads.addElement(load.id(), load.name()));
-        definition.sources().forEach(source -> sources.addElement(source.id(), source.name()));
+        stations = new IdIndex(
+                "station", definition.stations(), ModelDefinition.Station::id, ModelDefinition.Station::name);
+        loads = new IdIndex("load", definition.loads(), ModelDefinition.Load::id, ModelDefinition.Load::name);
+        sources = new IdIndex("source", definition.sources(), ModelDefinition.Source::id, ModelDefinition.Source::name);
         sortedNodes = definition.nodes().stream()
                 .sorted(Comparator.comparingInt(node -> stations.findIndex(node.station())))
                 .toList();
-        sortedNodes.forEach(node -> nodes.addElement(node.id(), node.name()));
+        nodes = new IdIndex("node", sortedNodes, Node::id, Node::name);
         nodeStations = sortedNodes.stream()
                 .mapToInt(node -> stations.findIndex(node.station()))
                 .toArray();
@@ -64,7 +67,7 @@ public final class GridModel {
         int pointCount = switchKinds.length + definition.voltageSensors().size();
         pointStations = new int[pointCount];
         terminals = new int[2 * pointCount];
-        indexPoints();
+        points = indexPoints();
         adjacency = new Adjacency(definition, nodes);
         nodeSections = new int[nodes.size()];
         sectionCount = labelSections();
@@ -88,11 +91,13 @@ public final class GridModel {
                 source -> nodes.findIndex(definition.sources().get(source).node()));
     }
 
-    private void indexPoints() {
+    private IdIndex indexPoints() {
+        record Point(String id, @Nullable String name) {}
+        List<Point> elements = new ArrayList<>();
         Arrays.fill(terminals, IdIndex.ABSENT);
         for (Switch device : definition.switches()) {
-            int point = points.size();
-            points.addElement(device.id(), device.name());
+            int point = elements.size();
+            elements.add(new Point(device.id(), device.name()));
             pointStations[point] = stations.findIndex(device.station());
             terminals[2 * point] = nodes.findIndex(device.node1());
             if (device.node2() != null) {
@@ -100,11 +105,12 @@ public final class GridModel {
             }
         }
         for (VoltageSensor sensor : definition.voltageSensors()) {
-            int point = points.size();
-            points.addElement(sensor.id(), sensor.name());
+            int point = elements.size();
+            elements.add(new Point(sensor.id(), sensor.name()));
             terminals[2 * point] = nodes.findIndex(sensor.node());
             pointStations[point] = nodeStations[terminals[2 * point]];
         }
+        return new IdIndex("device", elements, Point::id, Point::name);
     }
 
     private int labelSections() {

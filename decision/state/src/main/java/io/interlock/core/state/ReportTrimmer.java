@@ -12,11 +12,13 @@ import io.interlock.core.api.telemetry.StationReport.Snapshot;
 import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,11 @@ final class ReportTrimmer {
     /** Returns the part of {@code report} after {@code fromSequence}, with its snapshot advanced to that number. */
     StationReport trimReport(
             int station, StationReport report, long fromSequence, boolean usesSnapshot, @Nullable Watermark watermark) {
+        if (!report.hasData()
+                && fromSequence == report.fromSequence()
+                && Objects.equals(watermark, report.watermark())) {
+            return report;
+        }
         List<PointChange> changes = new ArrayList<>(report.changes().size());
         for (PointChange change : report.changes()) {
             PointValue value = change.sequence() > fromSequence
@@ -89,15 +96,40 @@ final class ReportTrimmer {
                 fromSequence,
                 Math.max(fromSequence, report.toSequence()),
                 snapshot,
-                changes,
-                commands,
+                List.copyOf(changes),
+                List.copyOf(commands),
                 watermark);
     }
 
     private Snapshot advanceSnapshot(int station, StationReport report, long sequence) {
         Snapshot snapshot = requireNonNull(report.snapshot());
+        List<PointReading> readings =
+                sequence == report.fromSequence() && isValidInModelOrder(station, snapshot.readings())
+                        ? snapshot.readings()
+                        : advanceReadings(station, report, sequence);
+        List<String> pendingDevices = snapshot.pendingDevices().stream()
+                .filter(device -> findOwnPoint(station, report, device) != IdIndex.ABSENT)
+                .distinct()
+                .sorted()
+                .toList();
+        return new Snapshot(readings, snapshot.incarnation(), pendingDevices, snapshot.maxCommandDelayMs());
+    }
+
+    /** Spares the usual snapshot a lookup of each id. */
+    private boolean isValidInModelOrder(int station, List<PointReading> readings) {
+        IntList points = model.getStationPoints(station);
+        boolean isValid = readings.size() == points.size();
+        for (int index = 0; isValid && index < points.size(); index++) {
+            isValid = model.getPoints()
+                            .hasId(points.getInt(index), readings.get(index).point())
+                    && canHaveValue(points.getInt(index), readings.get(index).value());
+        }
+        return isValid;
+    }
+
+    private List<PointReading> advanceReadings(int station, StationReport report, long sequence) {
         Map<String, PointValue> values = new LinkedHashMap<>();
-        snapshot.readings().forEach(reading -> values.put(reading.point(), reading.value()));
+        requireNonNull(report.snapshot()).readings().forEach(reading -> values.put(reading.point(), reading.value()));
         report.changes().stream()
                 .filter(change -> change.sequence() <= sequence)
                 .forEach(change -> values.put(change.point(), change.value()));
@@ -108,12 +140,7 @@ final class ReportTrimmer {
                 readings.add(new PointReading(point, value));
             }
         });
-        List<String> pendingDevices = snapshot.pendingDevices().stream()
-                .filter(device -> findOwnPoint(station, report, device) != IdIndex.ABSENT)
-                .distinct()
-                .sorted()
-                .toList();
-        return new Snapshot(readings, snapshot.incarnation(), pendingDevices, snapshot.maxCommandDelayMs());
+        return readings;
     }
 
     /** Returns the value to log, or null if the station may not report {@code pointId}. */
@@ -122,15 +149,19 @@ final class ReportTrimmer {
         if (point == IdIndex.ABSENT) {
             return null;
         }
-        boolean isValid = switch (value) {
-            case OPEN, CLOSED, INTERMEDIATE -> model.isSwitch(point);
-            case LIVE, DEAD -> !model.isSwitch(point);
-            case FAULTY, BAD_QUALITY, UNCONFIRMED -> true;
-        };
+        boolean isValid = canHaveValue(point, value);
         if (!isValid) {
             addProblem(report, "point '" + pointId + "' cannot have the value " + value);
         }
         return isValid ? value : PointValue.BAD_QUALITY;
+    }
+
+    private boolean canHaveValue(int point, PointValue value) {
+        return switch (value) {
+            case OPEN, CLOSED, INTERMEDIATE -> model.isSwitch(point);
+            case LIVE, DEAD -> !model.isSwitch(point);
+            case FAULTY, BAD_QUALITY, UNCONFIRMED -> true;
+        };
     }
 
     private int findOwnPoint(int station, StationReport report, String pointId) {

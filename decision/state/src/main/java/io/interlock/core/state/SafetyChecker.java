@@ -70,9 +70,7 @@ public final class SafetyChecker {
         evaluator = new CommandEvaluator(
                 topology,
                 modes,
-                point -> tables.stations()
-                        .getStream(topology.getModel().getPointStation(point))
-                        .getAgeMs(logTimeMs));
+                point -> tables.stations().getAgeMs(topology.getModel().getPointStation(point), logTimeMs));
     }
 
     /** Returns the command on the switch {@code deviceId}, or throws {@link RejectedException}. */

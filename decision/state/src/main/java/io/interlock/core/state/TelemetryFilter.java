@@ -11,6 +11,7 @@ import io.interlock.core.state.table.StationStream;
 import io.interlock.core.state.table.StationStream.Coverage;
 import io.interlock.core.state.table.StationTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,8 +57,14 @@ final class TelemetryFilter {
 
     TelemetryResult filterBatch(TelemetryBatch batch) {
         followedStations = batch.followedStations();
-        for (StationReport report : batch.reports()) {
-            int station = stationIds.findIndex(report.station());
+        // In a loop of their own, the cache misses of the lookups overlap.
+        int[] reportStations = new int[batch.reports().size()];
+        Arrays.setAll(
+                reportStations,
+                index -> stationIds.findIndex(batch.reports().get(index).station()));
+        for (int index = 0; index < reportStations.length; index++) {
+            StationReport report = batch.reports().get(index);
+            int station = reportStations[index];
             if (station == IdIndex.ABSENT) {
                 trimmer.addProblem(report, "it is not in the model");
             } else if (trimmer.isWellFormed(report)) {
@@ -68,6 +75,17 @@ final class TelemetryFilter {
                 filterReport(station, report);
             }
         }
+        if (batch.hasAllLinks()
+                || !batch.linksUp().isEmpty()
+                || !batch.linksDown().isEmpty()) {
+            emitLinkChanges(batch);
+        } else {
+            emitEntry(List.of(), List.of());
+        }
+        return new TelemetryResult(List.copyOf(snapshotRequests), trimmer.getProblems());
+    }
+
+    private void emitLinkChanges(TelemetryBatch batch) {
         Set<String> linksUp = new LinkedHashSet<>(batch.linksUp());
         Stream<String> linksDown = batch.hasAllLinks()
                 ? IntStream.range(0, stationIds.size())
@@ -75,7 +93,6 @@ final class TelemetryFilter {
                         .filter(station -> !linksUp.contains(station))
                 : batch.linksDown().stream();
         emitEntry(selectByLink(linksUp.stream(), false), selectByLink(linksDown, true));
-        return new TelemetryResult(List.copyOf(snapshotRequests), trimmer.getProblems());
     }
 
     private void filterReport(int station, StationReport report) {
@@ -177,6 +194,9 @@ final class TelemetryFilter {
     }
 
     private List<String> listActivatedStations() {
+        if (followedStations.isEmpty()) {
+            return List.of();
+        }
         return acceptedStations.stream()
                 .filter(station -> followedStations.contains(stationIds.getId(station))
                         && !gateway.equals(stations.getStream(station).activeGateway()))

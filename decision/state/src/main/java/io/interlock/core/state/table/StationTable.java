@@ -7,11 +7,11 @@ import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** The reported value of each point and the stream of each station, from which the effective readings follow. */
 public final class StationTable {
@@ -29,7 +29,7 @@ public final class StationTable {
 
     private final VersionedTopology grid;
     private final GridModel model;
-    private final StationStream[] streams;
+    private final StreamArray streams;
     private final Status[] statuses;
     private final byte[] reportedCodes;
     /** For each station, the log time at which it turns stale, or {@link TimedTable#NEVER} unless it is fresh. */
@@ -43,23 +43,23 @@ public final class StationTable {
     private StationTable(StationTable original, VersionedTopology gridCopy) {
         grid = gridCopy;
         model = original.model;
-        streams = original.streams.clone();
+        streams = new StreamArray(original.streams);
         statuses = original.statuses.clone();
         reportedCodes = original.reportedCodes.clone();
         staleTimesMs = original.staleTimesMs.clone();
         stationsWithPendingDevices = (BitSet) original.stationsWithPendingDevices.clone();
     }
 
-    private StationTable(VersionedTopology grid, StationStream[] streams, Status[] statuses, byte[] reportedCodes) {
+    private StationTable(VersionedTopology grid, StreamArray streams, Status[] statuses, byte[] reportedCodes) {
         this.grid = grid;
         this.model = grid.getModel();
         this.streams = streams;
         this.statuses = statuses;
         this.reportedCodes = reportedCodes;
-        staleTimesMs = new long[streams.length];
+        staleTimesMs = new long[streams.size()];
         stationsWithPendingDevices = new BitSet();
-        for (int station = 0; station < streams.length; station++) {
-            indexStream(station);
+        for (int station = 0; station < streams.size(); station++) {
+            indexStream(station, streams.getStream(station));
         }
     }
 
@@ -77,7 +77,7 @@ public final class StationTable {
             VersionedTopology grid, List<StationStream> streams, byte[] reportedCodes, long logTimeMs) {
         Status[] statuses =
                 streams.stream().map(stream -> stream.getStatus(logTimeMs)).toArray(Status[]::new);
-        StationTable table = new StationTable(grid, streams.toArray(StationStream[]::new), statuses, reportedCodes);
+        StationTable table = new StationTable(grid, new StreamArray(streams), statuses, reportedCodes);
         for (int point = 0; point < reportedCodes.length; point++) {
             grid.getTopology().setReading(point, table.computeEffectiveReading(point));
         }
@@ -96,7 +96,8 @@ public final class StationTable {
         for (int station = 0; station < nextModel.getStations().size(); station++) {
             int previousStation =
                     model.getStations().findIndex(nextModel.getStations().getId(station));
-            StationStream stream = previousStation == IdIndex.ABSENT ? StationStream.INITIAL : streams[previousStation];
+            StationStream stream =
+                    previousStation == IdIndex.ABSENT ? StationStream.INITIAL : streams.getStream(previousStation);
             for (int point : nextModel.getStationPoints(station)) {
                 int previousPoint = migration.getPreviousPoint(point);
                 if (previousPoint != IdIndex.ABSENT) {
@@ -111,23 +112,28 @@ public final class StationTable {
     }
 
     public StationStream getStream(int station) {
-        return streams[station];
+        return streams.getStream(station);
     }
 
     public List<StationStream> getStreams() {
-        return List.of(streams);
+        return IntStream.range(0, streams.size()).mapToObj(streams::getStream).toList();
+    }
+
+    /** As {@link StationStream#getAgeMs}. */
+    public long getAgeMs(int station, long logTimeMs) {
+        return streams.getAgeMs(station, logTimeMs);
     }
 
     /** Returns the devices that stations are moving without an outstanding permit. */
     public List<String> listPendingDevices() {
         return stationsWithPendingDevices.stream()
-                .mapToObj(station -> streams[station].pendingDevices())
+                .mapToObj(streams::getPendingDevices)
                 .flatMap(List::stream)
                 .toList();
     }
 
     public StationLink getLink(int station, long logTimeMs) {
-        StationStream stream = streams[station];
+        StationStream stream = streams.getStream(station);
         Long ageMs = stream.watermark() == null ? null : stream.getAgeMs(logTimeMs);
         return new StationLink(
                 model.getStations().getId(station),
@@ -151,7 +157,7 @@ public final class StationTable {
     void setReported(int point, Reading reading, Transaction transaction) {
         if (reading != getReported(point)) {
             transaction.addReportedChange(new ReportedChange(
-                    point, getReported(point), reading, streams[model.getPointStation(point)].watermark()));
+                    point, getReported(point), reading, streams.findWatermark(model.getPointStation(point))));
         }
         reportedCodes[point] = (byte) STORED_READINGS.indexOf(reading);
         grid.updateReading(point, computeEffectiveReading(point), transaction);
@@ -159,27 +165,25 @@ public final class StationTable {
     }
 
     void setStream(int station, StationStream stream, Transaction transaction) {
-        StationStream previous = streams[station];
         Status status = stream.getStatus(transaction.getLogTimeMs());
-        boolean affectsReadings =
-                status != statuses[station] || !stream.pendingDevices().equals(previous.pendingDevices());
-        streams[station] = stream;
+        boolean affectsReadings = status != statuses[station]
+                || !Objects.equals(stream.pendingDevices(), streams.getPendingDevices(station));
+        boolean affectsLink = affectsReadings || !streams.hasSameLinks(station, stream);
+        streams.setStream(station, stream);
         statuses[station] = status;
-        indexStream(station);
+        indexStream(station, stream);
         if (affectsReadings) {
-            for (int point : model.getStationPoints(station)) {
-                grid.updateReading(point, computeEffectiveReading(point), transaction);
+            model.getStationPoints(station)
+                    .forEach(point -> grid.updateReading(point, computeEffectiveReading(station, point), transaction));
+        }
+        if (stationsWithPendingDevices.get(station)) {
+            for (String device : stream.pendingDevices()) {
+                grid.getTopology()
+                        .getRetainedReadings()
+                        .recordReport(model.getPoints().requireIndex(device), Reading.COMMAND_PENDING);
             }
         }
-        for (String device : stream.pendingDevices()) {
-            grid.getTopology()
-                    .getRetainedReadings()
-                    .recordReport(model.getPoints().requireIndex(device), Reading.COMMAND_PENDING);
-        }
-        if (affectsReadings
-                || !stream.gateways().equals(previous.gateways())
-                || !stream.problems().equals(previous.problems())
-                || !Objects.equals(stream.activeGateway(), previous.activeGateway())) {
+        if (affectsLink) {
             transaction.emitEvent(getLink(station, transaction.getLogTimeMs()));
         }
     }
@@ -196,9 +200,9 @@ public final class StationTable {
 
     void fireTimers(Transaction transaction) {
         if (isTimerDue(transaction.getLogTimeMs())) {
-            for (int station = 0; station < streams.length; station++) {
+            for (int station = 0; station < streams.size(); station++) {
                 if (staleTimesMs[station] <= transaction.getLogTimeMs()) {
-                    setStream(station, streams[station], transaction);
+                    setStream(station, streams.getStream(station), transaction);
                 }
             }
         }
@@ -209,51 +213,51 @@ public final class StationTable {
      * taken no real time, so each station's clock sample moves back by {@code jumpMs}.
      */
     void excludeJump(long jumpMs) {
-        for (int station = 0; station < streams.length; station++) {
-            Watermark watermark = streams[station].watermark();
-            if (watermark != null) {
-                streams[station] = streams[station].withWatermark(
-                        new Watermark(watermark.term(), watermark.logTimeMs(), watermark.stationClockMs() - jumpMs));
-            }
-        }
+        streams.replaceAll(stream -> {
+            Watermark watermark = stream.watermark();
+            return watermark == null
+                    ? stream
+                    : stream.withWatermark(new Watermark(
+                            watermark.term(), watermark.logTimeMs(), watermark.stationClockMs() - jumpMs));
+        });
     }
 
     /** Records that log time may have advanced by {@code errorMs} more than the stations' clocks. */
     void addClockError(long errorMs) {
-        for (int station = 0; station < streams.length; station++) {
-            streams[station] = streams[station].addClockError(errorMs);
-        }
+        streams.replaceAll(stream -> stream.addClockError(errorMs));
     }
 
     void applyUpgrade() {
-        Arrays.setAll(streams, station -> streams[station].applyUpgrade());
+        streams.replaceAll(StationStream::applyUpgrade);
     }
 
     /** Makes every station unknown until it sends a snapshot. */
     void resetStreams(Transaction transaction) {
-        for (int station = 0; station < streams.length; station++) {
+        for (int station = 0; station < streams.size(); station++) {
             setStream(station, StationStream.INITIAL, transaction);
         }
     }
 
-    private void indexStream(int station) {
-        StationStream stream = streams[station];
+    private void indexStream(int station, StationStream stream) {
         staleTimesMs[station] = statuses[station] == Status.FRESH ? stream.getStaleTimeMs() : TimedTable.NEVER;
         nextStaleMs = Math.min(nextStaleMs, staleTimesMs[station]);
         stationsWithPendingDevices.set(station, !stream.pendingDevices().isEmpty());
     }
 
     private Reading computeEffectiveReading(int point) {
-        int station = model.getPointStation(point);
+        return computeEffectiveReading(model.getPointStation(point), point);
+    }
+
+    private Reading computeEffectiveReading(int station, int point) {
         return switch (statuses[station]) {
             case NEVER_REPORTED -> Reading.NEVER_REPORTED;
             case UNREACHABLE -> Reading.UNREACHABLE;
             case STALE -> Reading.STALE;
             case FRESH -> {
                 Reading reported = getReported(point);
-                List<String> pendingDevices = streams[station].pendingDevices();
-                boolean isPending = !pendingDevices.isEmpty()
-                        && pendingDevices.contains(model.getPoints().getId(point));
+                boolean isPending = stationsWithPendingDevices.get(station)
+                        && streams.getPendingDevices(station)
+                                .contains(model.getPoints().getId(point));
                 yield isPending && !reported.isUnknown() ? Reading.COMMAND_PENDING : reported;
             }
         };

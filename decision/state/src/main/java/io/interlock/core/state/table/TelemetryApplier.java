@@ -5,14 +5,15 @@ import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.api.telemetry.StationReport.PointChange;
+import io.interlock.core.api.telemetry.StationReport.PointReading;
 import io.interlock.core.api.telemetry.StationReport.Snapshot;
 import io.interlock.core.format.FormatLevel;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.state.log.EntryContent;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,9 @@ final class TelemetryApplier {
             applySnapshot(station, snapshot, !isSameEpoch || report.fromSequence() > previous.sequence());
         }
         if (report.hasData()) {
-            applyInSequenceOrder(report);
+            if (report.hasData()) {
+                applyInSequenceOrder(report);
+            }
         }
         StationStream stream = new StationStream(
                 snapshot == null ? previous.coverage() : StationStream.Coverage.COMPLETE,
@@ -76,7 +79,9 @@ final class TelemetryApplier {
         stations.setStream(station, stream, transaction);
         if (snapshot != null || report.watermark() != null) {
             // Either one restates every reading, which completes a command whose acknowledgement came after the move.
-            for (int device : permits.getDevicesInField(station)) {
+            IntList devices = permits.getDevicesInField(station);
+            for (int index = 0; index < devices.size(); index++) {
+                int device = devices.getInt(index);
                 permits.applyReading(device, stations.getReported(device), transaction);
             }
         }
@@ -107,16 +112,32 @@ final class TelemetryApplier {
     }
 
     private void applySnapshot(int station, Snapshot snapshot, boolean bridgesGap) {
-        Map<String, Reading> readings = new HashMap<>();
-        snapshot.readings().forEach(reading -> readings.put(reading.point(), convertValue(reading.value())));
-        for (int point : model.getStationPoints(station)) {
-            stations.setReported(
-                    point, readings.getOrDefault(model.getPoints().getId(point), Reading.NEVER_REPORTED), transaction);
+        IntList points = model.getStationPoints(station);
+        Reading[] readings = alignReadings(points, snapshot.readings());
+        for (int index = 0; index < readings.length; index++) {
+            stations.setReported(points.getInt(index), readings[index], transaction);
             if (bridgesGap) {
                 // The gap may contain a change and a change back.
-                grid.markPointChanged(point, transaction);
+                grid.markPointChanged(points.getInt(index), transaction);
             }
         }
+    }
+
+    /** Returns the reading of each of {@code points}. {@code reported} usually has the same order. */
+    private Reading[] alignReadings(IntList points, List<PointReading> reported) {
+        int[] sortedPoints = points.toIntArray();
+        Reading[] readings = new Reading[sortedPoints.length];
+        Arrays.fill(readings, Reading.NEVER_REPORTED);
+        for (int index = 0; index < reported.size(); index++) {
+            String id = reported.get(index).point();
+            int position = index < sortedPoints.length && model.getPoints().hasId(sortedPoints[index], id)
+                    ? index
+                    : Arrays.binarySearch(sortedPoints, model.getPoints().findIndex(id));
+            if (position >= 0) {
+                readings[position] = convertValue(reported.get(index).value());
+            }
+        }
+        return readings;
     }
 
     private void applyInSequenceOrder(StationReport report) {
@@ -147,6 +168,9 @@ final class TelemetryApplier {
 
     /** A permit of an earlier incarnation does not explain a pending command: a lost entry may have sent another. */
     private List<String> findPendingDevices(Snapshot snapshot, StationStream previous) {
+        if (snapshot.pendingDevices().isEmpty()) {
+            return List.of();
+        }
         return snapshot.pendingDevices().stream()
                 .filter(device -> previous.pendingDevices().contains(device)
                         || permits.getPermitsInField(model.getPoints().requireIndex(device)).stream()
