@@ -48,17 +48,18 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
         List<String> notes = new ArrayList<>();
         addIgnoredSensors(notes);
         if (movement.isOpening()) {
-            IntList switchyard = state.colorLocally(movement.device(), false).listSwitchyard(movement.getTerminals());
-            if (hasTravelingSwitch(switchyard)
+            LocalColoring after = state.colorLocally(movement.device(), false);
+// A bypass and its disconnector form a loop of switches.
+if (after.mayBeBypassed(movement.node1(), movement.node2()) && hasTravelingSwitch(after.listSwitchyard(movement.getTerminals()))
                     && Rules.getMode(modes, ReasonCode.BYPASS_REMOVAL, state.getModel(), movement)
                             != RuleMode.DO_NOT_CHECK) {
                 addBypassWarnings(reasons, notes);
             }
-            if (mayUnearthHold() && reasons.stream().noneMatch(reason -> reason.code() == ReasonCode.TAGGED)) {
+            if (mayUnearthHold(after) && reasons.stream().noneMatch(reason -> reason.code() == ReasonCode.TAGGED)) {
                 addHoldWarning(notes);
             }
             if (state.hasOverdueCommands()) {
-                addOverdueCommands(switchyard, notes);
+                addOverdueCommands(after.listSwitchyard(movement.getTerminals()), notes);
             }
         }
         return List.copyOf(notes);
@@ -79,8 +80,7 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
     }
 
     /** A necessary condition, which costs far less than the search for a world. */
-    private boolean mayUnearthHold() {
-        LocalColoring after = state.colorLocally(movement.device(), false);
+    private boolean mayUnearthHold(LocalColoring after) {
         return new Facts(state).listCarrierNodes(Feature.HOLD) == null
                 && !after.isSupplied(movement.node1())
                 && !after.isSupplied(movement.node2());

@@ -130,11 +130,7 @@ final class ReasonFactory {
         ReasonCode rule = claim.rule();
         IntSet nodes = new IntLinkedOpenHashSet();
         for (Solution solution = search.getSolution(claim); solution instanceof Solution.Witness witness; ) {
-            Atom atom = witness.literals().stream()
-                    .map(Formula.Literal::atom)
-                    .filter(candidate -> candidate.ignoredNodes() != null)
-                    .findFirst()
-                    .orElseThrow();
+            Atom atom = getLoadAtom(witness);
             WorldSet world = WorldSet.ofSelection(
                     claim.facts(), new Step.PermitPositions(new IntOpenHashSet(witness.activePoints())));
             state.getWorkspace()
@@ -162,6 +158,15 @@ final class ReasonFactory {
         String[] ids = new String[indices.size()];
         Arrays.setAll(ids, index -> model.getLoads().getId(indices.getInt(index)));
         return ViolationDetail.describeLoads(rule, evidence, List.of(ids));
+    }
+
+    private static Atom getLoadAtom(Solution.Witness witness) {
+        for (Formula.Literal literal : witness.literals()) {
+            if (literal.atom().ignoredNodes() != null) {
+                return literal.atom();
+            }
+        }
+        throw new IllegalArgumentException("witness " + witness + " has no path to a load");
     }
 
     /** Gives a reason for each of the nearest holds that are violated in one world; for one only, unless that is certain. */

@@ -19,7 +19,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
  */
 public final class LocalColoring extends ColorEvidence {
     private static final EdgeFilter POSSIBLY_CLOSED_SWITCHES = EdgeFilter.of(View.SWITCHES_ONLY, Mode.POSSIBLE);
-    /** To forget a component of up to this many nodes costs less than to search what it has been joined to. */
+    private static final int BAY_SIZE = 6;
+/** To forget a component of up to this many nodes costs less than to search what it has been joined to. */
     private static final int SMALL_COMPONENT_SIZE = 32;
     /** To forget a fact at all nodes costs less than to list a component of more than this many. */
     private static final int LARGE_COMPONENT_SIZE = 2_048;
@@ -48,6 +49,17 @@ public final class LocalColoring extends ColorEvidence {
     /** Lists the nodes that {@code starts} possibly reach through switches alone. */
     public IntList listSwitchyard(IntList starts) {
         return listComponent(POSSIBLY_CLOSED_SWITCHES, starts.toIntArray());
+    }
+
+    /** Returns whether switches alone possibly join the two nodes. One of them is usually in a bay, which is searched first. */
+    public boolean mayBeBypassed(int node1, int node2) {
+        for (int visitLimit = BAY_SIZE; ; visitLimit *= 8) {
+            if (search.visitComponent(POSSIBLY_CLOSED_SWITCHES, node -> true, visitLimit, node1)
+                    || search.visitComponent(POSSIBLY_CLOSED_SWITCHES, node -> true, visitLimit, node2)) {
+                chargeSteps();
+                return search.visitedNodes.contains(node1) && search.visitedNodes.contains(node2);
+            }
+        }
     }
 
     /** Selects the current state, with all its sensors and with {@code device} in the given position. */
