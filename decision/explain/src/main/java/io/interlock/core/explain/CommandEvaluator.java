@@ -21,6 +21,7 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
+import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.GridModel;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the kernel judge a command with the help of the prover, and explains the result. Cheap to construct. */
@@ -162,17 +164,20 @@ public final class CommandEvaluator {
     public @Nullable OutstandingCommand findHoldViolator(int section) {
         return findHoldViolator(
                 section,
-                state.listOutstanding().stream()
-                        .filter(OutstandingCommand::isDispatched)
-                        .toList());
+                device -> (state.getStatus(device) & Status.PERMITS) == 0
+                        ? List.of()
+                        : state.getOutstanding(device).stream()
+                                .filter(OutstandingCommand::isDispatched)
+                                .toList());
     }
 
     /** Returns whether {@code command}, which has no permit, could violate a hold on {@code section}. */
     public boolean violatesHold(Command command, int section) {
-        return findHoldViolator(section, List.of(OutstandingCommand.ofIssued("", "", command))) != null;
+        List<OutstandingCommand> commands = List.of(OutstandingCommand.ofIssued("", "", command));
+        return findHoldViolator(section, device -> device == command.device() ? commands : List.of()) != null;
     }
 
-    private @Nullable OutstandingCommand findHoldViolator(int section, List<OutstandingCommand> commands) {
+    private @Nullable OutstandingCommand findHoldViolator(int section, IntFunction<List<OutstandingCommand>> commands) {
         return state.getKernel()
                 .findHoldViolator(
                         model.getSectionNodes(section).getInt(0),
@@ -235,8 +240,7 @@ public final class CommandEvaluator {
                     .withStatus(claim.facts().replacedKey(), claim.facts().replacedStatus());
             if (!search.isUndecided(claim)
                     && (Rules.getRule(claim.rule()).isDefinedOnOneWorld()
-                            ? search.holdsForAllUnknowns(
-                                    joinGains(judgment, claim), current, state.listOutstandingDevices())
+                            ? search.holdsForAllUnknowns(joinGains(judgment, claim), current)
                             : claim.rule().isOpeningRule()
                                     && !SwitchMovement.of(
                                                     model,

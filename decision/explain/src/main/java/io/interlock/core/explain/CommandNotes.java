@@ -49,8 +49,9 @@ record CommandNotes(TopologyState state, SwitchMovement movement, ReasonTexts te
         addIgnoredSensors(notes);
         if (movement.isOpening()) {
             LocalColoring after = state.colorLocally(movement.device(), false);
-// A bypass and its disconnector form a loop of switches.
-if (after.mayBeBypassed(movement.node1(), movement.node2()) && hasTravelingSwitch(after.listSwitchyard(movement.getTerminals()))
+            // A bypass and its disconnector form a loop of switches.
+            if (after.mayBeBypassed(movement.node1(), movement.node2())
+                    && hasTravelingSwitch(after.listSwitchyard(movement.getTerminals()))
                     && Rules.getMode(modes, ReasonCode.BYPASS_REMOVAL, state.getModel(), movement)
                             != RuleMode.DO_NOT_CHECK) {
                 addBypassWarnings(reasons, notes);

@@ -23,9 +23,11 @@ import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.RuleScope;
 import io.interlock.core.kernel.rules.Rules;
 import io.interlock.core.model.GridModel;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,22 +104,26 @@ public final class Kernel {
         return new Judgment(null, violations, conflicts, null);
     }
 
-    /** Returns one of {@code commands} that is not proven to respect a hold on the section of {@code node}, or null. */
-    public @Nullable OutstandingCommand findHoldViolator(int node, List<OutstandingCommand> commands, Prover prover) {
+    /** Returns one of the {@code commands} of any device that is not proven to respect a hold on the section of {@code node}, or null. */
+    public @Nullable OutstandingCommand findHoldViolator(
+            int node, IntFunction<List<OutstandingCommand>> commands, Prover prover) {
         // Each clause of the rule needs a terminal that the held section reaches without certainly reaching a source.
         Facts facts = new Facts(state);
-        IntSet nodes = new IntOpenHashSet();
+        Set<OutstandingCommand> permits = new LinkedHashSet<>();
         for (Frame frame : List.of(Frame.CONDUCTING, Frame.CONDUCTING.withView(View.ISOLATION))) {
-            nodes.addAll(requireNonNull(traversal.listRegion(facts, frame, node, new Barrier(SOURCE), Long.MAX_VALUE)));
-        }
-        for (OutstandingCommand permit : commands) {
-            SwitchMovement movement = SwitchMovement.of(model, permit.command());
-            if (movement.getTerminals().intStream().anyMatch(nodes::contains) && !movement.mayOpenAnOpenDevice(facts)) {
-                Formula formula =
-                        Rules.getRule(TAGGED).defineViolation(movement, new RuleScope(model, IntSet.of(), node));
-                if (!createChecker(prover).isProven(new Claim(Kind.COMMAND_PASSES, TAGGED, permit, facts, formula))) {
-                    return permit;
+            for (int end :
+                    requireNonNull(traversal.listRegion(facts, frame, node, new Barrier(SOURCE), Long.MAX_VALUE))) {
+                for (int index = 0; index < facts.getFeatureIndex().getPointCount(end); index++) {
+                    permits.addAll(commands.apply(facts.getFeatureIndex().getPoint(end, index)));
                 }
+            }
+        }
+        for (OutstandingCommand permit : permits) {
+            SwitchMovement movement = SwitchMovement.of(model, permit.command());
+            Formula formula = Rules.getRule(TAGGED).defineViolation(movement, new RuleScope(model, IntSet.of(), node));
+            Claim claim = new Claim(Kind.COMMAND_PASSES, TAGGED, permit, facts, formula);
+            if (!movement.mayOpenAnOpenDevice(facts) && !createChecker(prover).isProven(claim)) {
+                return permit;
             }
         }
         return null;

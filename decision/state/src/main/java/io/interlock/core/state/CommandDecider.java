@@ -401,7 +401,9 @@ final class CommandDecider {
                 target.action(),
                 target.synchronize(),
                 permitId,
-                preemptedPermits.isEmpty() ? List.of() : preemptedPermits.stream().map(Permit::id).toList(),
+                preemptedPermits.isEmpty()
+                        ? List.of()
+                        : preemptedPermits.stream().map(Permit::id).toList(),
                 SafetyChecker.EVALUATOR_VERSION,
                 logged == null ? null : checker.getEvaluator().explainApproval(logged, findWaiver(permit)));
         return new EntryContent.Answer(

@@ -14,7 +14,6 @@ import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Status;
 import io.interlock.core.kernel.rules.Rules;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.EnumMap;
@@ -23,8 +22,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -222,21 +221,24 @@ public final class ProofSearch implements Prover {
         return boundsByFacts.computeIfAbsent(facts, key -> new Bounds(new WorldSet(key), workspace));
     }
 
-    /** Returns true only if, after some of the commands on {@code permittedDevices}, no unknown reading can make {@code formula} false. */
-    public boolean holdsForAllUnknowns(Formula formula, Facts facts, int[] permittedDevices) {
+    /** Returns true only if, after some of the outstanding commands, no unknown reading can make {@code formula} false. */
+    public boolean holdsForAllUnknowns(Formula formula, Facts facts) {
         if (!(solveBriefly(formula, facts) instanceof Solution.Witness witness)) {
             return false;
         }
         // A device that already reads the target position of its permits stays there.
-        IntList closedDevices =
-                IntArrayList.toList(IntStream.of(permittedDevices).filter(device -> {
-                    int status = facts.getStatus(device);
-                    boolean readsClosed = (status & Status.ACTIVE) != 0;
-                    return (status & (readsClosed ? Status.OPEN_PERMIT : Status.CLOSE_PERMIT)) == 0
-                            ? readsClosed
-                            : witness.activePoints().contains(device);
-                }));
-        return proveForPositions(formula, facts, closedDevices) instanceof Solution.Proof;
+        IntPredicate isClosed = device -> {
+            int status = facts.getStatus(device);
+            boolean readsClosed = (status & Status.ACTIVE) != 0;
+            return (status & (readsClosed ? Status.OPEN_PERMIT : Status.CLOSE_PERMIT)) == 0
+                    ? readsClosed
+                    : witness.activePoints().contains(device);
+        };
+        return proveForClosedDevices(
+                        formula,
+                        facts,
+                        device -> (facts.state().getStatus(device) & Status.PERMITS) != 0 && isClosed.test(device))
+                instanceof Solution.Proof;
     }
 
     /**
@@ -257,7 +259,10 @@ public final class ProofSearch implements Prover {
             if (!(result instanceof Solution.Witness witness)
                     || witness.literals().stream()
                             .noneMatch(literal -> literal.atom().frame().mode() == Mode.UNKNOWN_SELECTED)
-                    || !(proveForPositions(claim.formula(), claim.facts(), addClosedDevices(witness, claim.facts()))
+                    || !(proveForClosedDevices(
+                                    claim.formula(),
+                                    claim.facts(),
+                                    device -> isClosedIn(witness, claim.facts(), device))
                             instanceof Solution.Witness safe)) {
                 return result;
             }
@@ -268,12 +273,17 @@ public final class ProofSearch implements Prover {
     }
 
     /** A device that reads CLOSED with a permit to close stays closed, although a witness may leave it open. */
-    private static IntList addClosedDevices(Solution.Witness witness, Facts facts) {
-        IntList points = new IntArrayList(witness.activePoints());
-        IntStream.of(facts.state().listOutstandingDevices())
-                .filter(device -> facts.getStatus(device) == (Status.ACTIVE | Status.CLOSE_PERMIT))
-                .forEach(points::add);
-        return points;
+    private static boolean isClosedIn(Solution.Witness witness, Facts facts, int device) {
+        return facts.getStatus(device) == (Status.ACTIVE | Status.CLOSE_PERMIT)
+                || witness.activePoints().contains(device);
+    }
+
+    /** As {@link #proveForPositions}. A proof is valid only as long as {@code isClosed} is, so it must not be cached. */
+    private Solution proveForClosedDevices(Formula formula, Facts facts, IntPredicate isClosed) {
+        return solveSelection(
+                not(formula),
+                facts,
+                new Step.PermitPositions(new DeviceSetView(facts.getModel().getSwitchCount(), isClosed)));
     }
 
     private Solution solveSelection(Formula formula, Facts facts, Step.Selection selection) {

@@ -20,7 +20,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 public final class LocalColoring extends ColorEvidence {
     private static final EdgeFilter POSSIBLY_CLOSED_SWITCHES = EdgeFilter.of(View.SWITCHES_ONLY, Mode.POSSIBLE);
     private static final int BAY_SIZE = 6;
-/** To forget a component of up to this many nodes costs less than to search what it has been joined to. */
+    /** To forget a component of up to this many nodes costs less than to search what it has been joined to. */
     private static final int SMALL_COMPONENT_SIZE = 32;
     /** To forget a fact at all nodes costs less than to list a component of more than this many. */
     private static final int LARGE_COMPONENT_SIZE = 2_048;
