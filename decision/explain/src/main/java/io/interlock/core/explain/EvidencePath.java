@@ -50,7 +50,9 @@ final class EvidencePath {
         this.state = state;
         this.movement = movement;
         model = state.getModel();
-        worlds = new WorldSet(new Facts(state)).withValues(dependency.activePoints(), true);
+        WorldSet allWorlds = new WorldSet(new Facts(state));
+        worlds =
+                dependency.activePoints().isEmpty() ? allWorlds : allWorlds.withValues(dependency.activePoints(), true);
         bound = dependency.isUndecided() ? Truth.UNCERTAIN : Truth.TRUE;
     }
 

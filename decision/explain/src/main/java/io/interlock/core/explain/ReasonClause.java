@@ -44,6 +44,9 @@ public record ReasonClause(String condition, String clause, String details, List
     }
 
     static List<Reference> joinReferences(List<Reference> first, List<Reference> second) {
+        if (second.isEmpty()) {
+            return first;
+        }
         List<Reference> joined = new ArrayList<>(first);
         for (Reference reference : second) {
             if (!joined.contains(reference)) {

@@ -150,6 +150,9 @@ record ReasonWriter(TopologyState state, SwitchMovement movement, ReasonTexts te
     }
 
     private int[] listUncertainPoints(Dependency dependency) {
+        if (dependency.points().isEmpty()) {
+            return new int[0];
+        }
         IntSet points = new IntLinkedOpenHashSet(dependency.points());
         points.remove(movement.device());
         return points.toIntArray();

@@ -1,6 +1,7 @@
 package io.interlock.core.prover.topology;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /** For each node and {@link ColorFact}, whether the fact is known to be true, known to be false, or neither. */
 final class KnownFacts {
@@ -47,10 +48,15 @@ final class KnownFacts {
         }
     }
 
-    void setAllKnownFalse(ColorFact fact, boolean isKnown) {
+    void forgetFalse(ColorFact fact) {
         for (int node = 0; node < flags.length; node++) {
-            setFlag(node, 1 << fact.index, isKnown);
+            setFlag(node, 1 << fact.index, false);
         }
+    }
+
+    /** Marks the two facts as false at all nodes, and forgets all others. */
+    void resetToFalse(ColorFact fact, ColorFact otherFact) {
+        Arrays.fill(flags, (char) ((1 << fact.index) | (1 << otherFact.index)));
     }
 
     private void setFlag(int node, int flag, boolean isSet) {

@@ -2,7 +2,6 @@ package io.interlock.core.prover.topology;
 
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.View;
-import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.prover.search.Workspace;
@@ -24,6 +23,10 @@ public final class LocalColoring extends ColorEvidence {
     private static final int SMALL_COMPONENT_SIZE = 32;
     /** To forget a fact at all nodes costs less than to list a component of more than this many. */
     private static final int LARGE_COMPONENT_SIZE = 2_048;
+    /** To start afresh costs as much as to repair one change for this many nodes, plus the searches that are repeated. */
+    private static final int RESET_NODES_PER_CHANGE = 64;
+
+    private static final int MIN_RESET_CHANGE_COUNT = 256;
 
     private final TopologyState state;
     private final GridModel model;
@@ -32,6 +35,7 @@ public final class LocalColoring extends ColorEvidence {
     private final FactSearch search;
     private long changeCount = Integer.MIN_VALUE;
     private long chargedStepCount;
+    private int maxFalseComponentSize;
 
     LocalColoring(TopologyState state) {
         this.state = state;
@@ -77,7 +81,9 @@ public final class LocalColoring extends ColorEvidence {
         if (previousDevice != IdIndex.ABSENT) {
             repairKey(previousDevice);
         }
-        if (!state.replayChanges(changeCount, this::repairKey)) {
+        int resetCost = model.getNodes().size() / RESET_NODES_PER_CHANGE + maxFalseComponentSize;
+        if (state.getChangeCount() - changeCount > Math.max(resetCost, MIN_RESET_CHANGE_COUNT)
+                || !state.replayChanges(changeCount, this::repairKey)) {
             resetFacts();
         }
         changeCount = state.getChangeCount();
@@ -110,21 +116,26 @@ public final class LocalColoring extends ColorEvidence {
             known.markTrue(fact, search.visitedNodes);
         } else {
             known.setKnownFalse(fact, search.visitedNodes, true);
+            maxFalseComponentSize = Math.max(maxFalseComponentSize, search.visitedNodes.size());
         }
     }
 
     /** Earthed zones are small, so it marks all nodes as without an earth, and repairs that at each earth. */
     private void resetFacts() {
-        ColorFact.ALL.forEach(fact -> known.setAllKnownFalse(fact, fact.features == Feature.EARTH));
+        maxFalseComponentSize = 0;
+        known.resetToFalse(ColorFact.IS_EARTHED, ColorFact.MAY_BE_EARTHED);
         state.getEarthedNodes().forEach(this::repairNode);
-        state.getGuide().getEarthingSwitches().forEach(device -> {
-            if (state.getStatus(device) != 0) {
-                repairKey(device);
-            }
-        });
+        state.getGuide().getEarthingSwitches().forEach(this::repairKey);
     }
 
+    /** An open switch or a dead sensor breaks no invariant. */
     private void repairKey(int key) {
+        if (graph.isActive(key, true)) {
+            repairActiveKey(key);
+        }
+    }
+
+    private void repairActiveKey(int key) {
         if (key >= state.getNodeKey(0)) {
             if (key < state.getNodeKey(model.getNodes().size())) {
                 repairNode(key - state.getNodeKey(0));
@@ -161,7 +172,7 @@ public final class LocalColoring extends ColorEvidence {
 
     private void forgetComponent(ColorFact fact, int start) {
         if (!tryForgetComponent(fact, start, LARGE_COMPONENT_SIZE)) {
-            known.setAllKnownFalse(fact, false);
+            known.forgetFalse(fact);
         }
     }
 

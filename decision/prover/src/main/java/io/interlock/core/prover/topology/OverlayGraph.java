@@ -72,8 +72,8 @@ final class OverlayGraph {
         return false;
     }
 
-    private boolean isActive(int point, boolean includesUncertain) {
-        int status = point == device ? deviceStatus : state.getStatus(point);
+    boolean isActive(int key, boolean includesUncertain) {
+        int status = key == device ? deviceStatus : state.getStatus(key);
         return includesUncertain ? status != 0 : status == Status.ACTIVE;
     }
 }
