@@ -50,6 +50,20 @@ one; see [below](#a-model-update-at-4200-stations).
 Replicas use the lower thresholds. C1 alone is slower in steady state but saves over 10 s of CPU time in each process at
 start, so a local cluster uses it on at most four cores, or for a grid of under 2,000 switches.
 
+## Inlining limits
+
+[Low limits](storm-latency.md#the-optimizing-compiler) save compiler time, but make the compiled code slower. Each cell is one run at 8,000 commands/s
+on 32 idle cores. The second column has a newer evaluator and its [warm-up](decision-warm-up.md).
+
+| `InlineSmallCode`, `FreqInlineSize`, `MaxInlineLevel` | Decisions/s | Later |
+| --- | --- | --- |
+| 500, 70, 6 | 4,091 | |
+| 1000, 150, 9 | | 5,350 |
+| **HotSpot's defaults** | 5,029 | 5,929 |
+
+The defaults cost three replicas 45 to 130 s more CPU time in their first minute. Gateways keep the low limits, and so do the replicas of a local cluster
+that each have one C2 thread. We did not measure the defaults on replicas with two cores.
+
 ## A heap of fixed size
 
 An hour at tenfold load had two elections, from remark pauses of 416 and 686 ms. Marking began only with a nearly full heap, so G1

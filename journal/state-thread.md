@@ -36,7 +36,7 @@ Shares of the state thread's samples in async-profiler, on a saturated leader wi
 of that was deciding. The other 22%, at least 40 us, include shedding and cancellations, and are largely system calls that wake
 other threads. Even a free check would therefore barely reach the target. It needs both checks in parallel, and one hand-off for
 all replies of a commit. Two thirds of these commands are refused, and a refusal changes no table, so workers could decide those on
-a committed version. Neither was built.
+a committed version. [Parallel refusals](parallel-refusals.md) came later.
 
 **Tenfold.** The routine load has about 1,700 requests/s, which leaves 0.5 ms for each. On b2f00cc3 the leader answered about 1,100 a second.
 Single searches visit a whole island: checking a cut (`ProofChecker.checkCut`), and finding the affected sections. Collector pauses took
@@ -56,7 +56,7 @@ decisions/s against 3,118, but another host was the leader. Replaying the restor
 | 1000, 150, 9 | 586, 577, 564 |
 | HotSpot's defaults | 575, 560, 564 |
 
-The gain of 7 to 9% reaches no target, and its cost at a cold start was not measured.
+The gain of 7 to 9% reaches no target, and its cost at a cold start was not measured. A [later comparison](jvm-options.md#inlining-limits) in a cluster found 23%.
 
 ## False mismatches
 

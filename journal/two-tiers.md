@@ -61,7 +61,7 @@ with three workers that lag by 30 changes. Mean CPU time of a request in us, wit
 | 4,000 | 8% | 621 | 846 |
 | 0 | 92% | 351 | 1,070 |
 
-So the limit is now 10,000 steps, and 0 while decisions take over a fifth of the state thread and a worker is nearly free. A fixed 0
+So the limit became 10,000 steps ([later 40,000 again](decision-warm-up.md#each-change-alone)), and 0 while decisions take over a fifth of the state thread and a worker is nearly free. A fixed 0
 would add two hand-offs to every request, and check each easy one twice.
 
 **The cluster gained much less than the replay.** An attempt with hints took 0.6 to 0.8 ms there. The replay's worker had just loaded the
