@@ -86,3 +86,5 @@ is flat. Gateways also closed all connections after 3 s without a leader, in one
 the fix for that, which was not measured alone.
 
 The training run has its simulated field in a child process, so that the cache covers the station drivers but holds no simulator.
+
+The cache has since [lost its method profiles](answer-time.md), which slowed the first compiler tier.

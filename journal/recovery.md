@@ -134,4 +134,4 @@ A safe design must hold all requests but openings until a follower proves a cont
 ## The start of a replica
 
 A suspect replica chooses a random boot nonce, and the leader appends that nonce to the log. The replica stops being suspect when it
-has applied the entry. Until its warm-up ends, it waits three times `leaderTimeoutMs` for a silent leader.
+has applied the entry. Until its warm-up ends, it waits 1.6 times `leaderTimeoutMs` for a silent leader.
