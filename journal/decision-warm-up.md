@@ -40,7 +40,7 @@ Deciding is the time of all attempts in 40 s. These runs have the evaluator of 9
 The routine p99 did not improve with that seed, which has a few attempts of 18 to 28 ms. With two other seeds it was 8.0 and 6.9 ms.
 
 One later pair of routine runs on ten cores of a crowded machine isolates the warm-up: deciding took 2.5 s without it and 1.8 s with it. The p99 was 13.0 and
-13.6 ms, and the run with it had one more election.
+13.6 ms.
 
 **The price.** With both the warm-up and the inlining, a cluster uses 60 to 140 s more CPU time in its first minute. Load that starts at once overlaps the warm-up: the routine p99
 of the first 20 s was 15.5 ms against 12.5.

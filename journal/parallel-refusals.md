@@ -36,7 +36,7 @@ long again.
 
 At 10,000 commands/s and a new seed, 3664b3bf made 9,889 decisions a second and shed 1.3% of the requests. 9087580a made 3,076.
 
-One overloaded run on ten cores of a crowded machine, with a leader kill and six terms, had no verification mismatch, accident or failed dispatch.
+One overloaded run on ten cores of a crowded machine, with a leader kill and six terms, had no verification mismatch, accident or failed dispatch. Four of its elections had no fault; we did not isolate their cause.
 
 ## Smaller changes
 
