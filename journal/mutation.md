@@ -54,3 +54,10 @@ with all tests, it had not ended after 35. The first two tests alone had detecte
 
 Of the other 17, seven lie in code that only other tests reach. Five change the order of a search, three the time at which its numbers are
 cleared, and one reads an edge twice. One is in `Barrier.isEmpty`, which only the prover calls.
+
+## Deleted rows of the table of exposures
+
+A PIT run on the redesigned conflict check had no result after 15 minutes. So we made the region of each of the 32 exposures empty in turn.
+The first 1,000 seeds of `ExposureTest` detected only 18. Its 1,500 seeds detect one more, and `ExposureRowsTest`, which tries all pairs of switches on tiny
+networks, nine. Four remain. Three are for a close that joins an unknown or traveling disconnector to a permit, and other rows probably include them. The fourth is an
+open device that leaves a side without a source or load. `ConflictCheckTest` has a case for the early end of `findConflicts`; no PIT run has confirmed it.

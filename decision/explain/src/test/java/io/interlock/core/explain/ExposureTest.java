@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** No permit has a support here, so the regions of a command alone must find each one that it endangers. */
 class ExposureTest {
-    private static final long SEED_COUNT = Long.getLong("exposures.seeds", 1_000);
+    private static final long SEED_COUNT = Long.getLong("exposures.seeds", 1_500);
     private static final int COMMANDS_PER_SEED = 24;
 
     private record LemmaProver(ProofSearch search) implements Prover {

@@ -137,12 +137,12 @@ class ExposureRowsTest {
                     return !regions.addDevices(exposure, devices) || devices.contains(device);
                 });
         Supplier<String> description = () -> "seed " + seed + ": " + command + "\n" + scenario;
+        obligations.removeIf(obligation -> {
+            Claim claim = obligation.createClaim(Claim.Kind.NO_CONFLICT, obligation.selectReadings(facts));
+            return search.solveFormula(new Gain(movement).deriveFormula(claim.formula()), claim.facts())
+                    instanceof Solution.Proof;
+        });
         if (command.isClose()) {
-            obligations.removeIf(obligation -> {
-                Claim claim = obligation.createClaim(Claim.Kind.NO_CONFLICT, obligation.selectReadings(facts));
-                return search.solveFormula(new Gain(movement).deriveFormula(claim.formula()), claim.facts())
-                        instanceof Solution.Proof;
-            });
             assertThat(obligations).as(description).allMatch(isExposed);
             return obligations.size();
         } else if (new Oracle(scenario.getOracleState())
