@@ -203,3 +203,20 @@ them.
 With half or more of the stations silent, an opening takes 2 to 6 ms on average, and 12 to 16 ms at 4,200 stations. With
 1,000 standing permits and 90% silent, the mean over all commands was 8.4 ms, against 3.0 ms when the search gave up
 (one run each, before the last filters).
+
+## Second reading of the conflict check from regions
+
+The evaluator of 41533eaf was compared with that of 9087580a on 480,000 commands in 400 random storms: generated grids of 6 to 120 stations and large
+random networks, with silence, travel, holds and up to 300 permits. The comparison covered verdicts, reason codes, preemptions, affected sections and the number of notes.
+
+| Difference | Cases | Cause |
+| --- | --- | --- |
+| An opening no longer conflicts by `DISCONNECTOR_IN_TRAVEL` | 14 | It is in no bypass of that disconnector, as a separate flood fill confirmed. The table does not count such a gain |
+| The same by `DISCONNECTOR_CHARGING` | 3 | Two feeder or line breakers, which are no bypass either; judged by reading |
+| An undecided refusal became a permit, and a warning about a bypass ended | 2 | A search now finds the proof |
+
+At c7aa5ee6, no further verdict differed. More refusals can be overridden there, as bdb67d82 intends.
+
+Small networks never exceed the limits of regions, supports, the change log or recolored components. With those limits lowered to between 1 and 8, the
+oracle's comparisons passed on 6,000 new seeds. On 6,000 new seeds with the real limits, a rebuilt state named another violating world in three refusals
+(four on 9087580a). In two, that changed `dependsOnUnknown` of a locked rule, which no override reads.

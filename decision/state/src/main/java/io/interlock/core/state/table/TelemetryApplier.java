@@ -58,9 +58,7 @@ final class TelemetryApplier {
             applySnapshot(station, snapshot, !isSameEpoch || report.fromSequence() > previous.sequence());
         }
         if (report.hasData()) {
-            if (report.hasData()) {
-                applyInSequenceOrder(report);
-            }
+            applyInSequenceOrder(report);
         }
         StationStream stream = new StationStream(
                 snapshot == null ? previous.coverage() : StationStream.Coverage.COMPLETE,
