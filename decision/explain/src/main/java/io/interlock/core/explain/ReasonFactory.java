@@ -268,18 +268,21 @@ final class ReasonFactory {
         Support.Recorder recorder = new Support.Recorder();
         WorldSet worlds = new WorldSet(claim.facts().withRecorder(recorder));
         Frame frame = movement.getFrameBefore();
-        state.getWorkspace()
-                .traversal()
-                .visitRegion(
-                        worlds,
-                        frame,
-                        IntList.of(terminal),
-                        new Barrier(Feature.VOLTAGE, IntSet.of()),
-                        Long.MAX_VALUE,
-                        node -> {
-                            model.getShuntPoints(node).forEach(point -> worlds.getPointValue(frame, point));
-                            return true;
-                        });
+        // A switch in parallel with a transformer decides only the EARTHED color, so the first view omits it.
+        for (View view : List.of(View.CONDUCTING, View.WITHOUT_TRANSFORMERS)) {
+            state.getWorkspace()
+                    .traversal()
+                    .visitRegion(
+                            worlds,
+                            frame.withView(view),
+                            IntList.of(terminal),
+                            new Barrier(Feature.VOLTAGE, IntSet.of()),
+                            Long.MAX_VALUE,
+                            node -> {
+                                model.getShuntPoints(node).forEach(point -> worlds.getPointValue(frame, point));
+                                return true;
+                            });
+        }
         boolean isEnergized = search.solveFormula(not(frame.reaches(terminal, Feature.VOLTAGE)), claim.facts())
                 instanceof Solution.Proof;
         IntList points = new IntArrayList(recorder.getKeys());

@@ -89,6 +89,28 @@ class CommandEvaluatorTest {
                 .contains("breaker BC at A may be open (bad quality)");
     }
 
+    //  a --Q1-- b --+--B-- d --Q2--+-- c --E
+    //               +------T-------+
+    @Test
+    void namesAnUnknownSwitchThatMayEarthASectionBesideATransformer() {
+        scenario = new Scenario(new TestNetworkBuilder()
+                .selectStation("S")
+                .addNodes("a", "b", "c", "d")
+                .addDisconnector("Q1", "a", "b", Position.OPEN)
+                .addBreaker("B", "b", "d", Position.CLOSED)
+                .addDisconnector("Q2", "d", "c", Position.OPEN)
+                .addTransformer("T", "b", "c")
+                .addEarthingSwitch("E", "c", Position.CLOSED)
+                .buildDefinition());
+        scenario.setReading("Q2", Reading.STALE).setMode(ReasonCode.UNDEFINED_AREA, RuleMode.LOCKED);
+
+        assertThat(getReasons(closeDevice("Q1")))
+                .filteredOn(reason -> reason.code() == ReasonCode.UNDEFINED_AREA)
+                .flatExtracting(Reason::unknownDevices)
+                .extracting(UnknownDevice::device)
+                .containsExactly("Q2");
+    }
+
     @Test
     void namesTheConflictingPermitAndItsHolder() {
         scenario = ExampleNetworks.createTie(null)
