@@ -395,3 +395,54 @@ Reading the kernel, and not these runs, found the one unsound case of this versi
 
 `SECTION_CHANGE` still has a rare false positive: a chattering contact at a `BATCHED_REPLIES` station was unknown from the issue to the dispatch.
 On separate machines the harness knows no fault times, and reported 9 undeliverable SCADA openings after a gateway's pause.
+
+## Checks after the work on answer times
+
+Both runs had 420 stations, the storm, mixed RTU behaviors and the proxy, and each ran once. A new script, which shares no code with the
+harness, also checked replies against every log, version order, stale readings at the commanded device, closes on the true state, single use,
+expiry, section changes and overrides. It found no violation. Its counts of late answers include every command, dispatch and confirmed SCADA
+command, and a request without an answer is late.
+
+### 30c073f9 on 32 shared cores
+
+`scripts/fault-check --restoration --seed 90941 --faults 36` passed with 48,074 decisions, and every row had cases. `ANSWER_TIME` had 17,383,
+with p99 34 ms and a maximum of 193 ms. The longest recovery took 3.21 s. The host stole 2.5% of the CPU time, and up to 30% for moments.
+
+With the excused ones, 3,126 of 49,944 answers were late, and 211 of those never came:
+
+| Fault | Late answers |
+| --- | --- |
+| `BAD_DISK_SEQUENCE`, `KILL_CLUSTER`, `KILL_MAJORITY`, `ISOLATE_ALL`, `PAUSE_MAJORITY` | 830, 762, 430, 295, 260; none sent more than 3 s after healing |
+| `DELAY_SCADA_EXECUTES`, `HOLD_DISPATCHES`, `DELAY_TELEMETRY` | 225, 148, 123; all SCADA confirmations, at most 2.2 s |
+| `ISOLATE_GATEWAY`, `PAUSE_GATEWAY`, `COMBINED`, `PAUSE_GATEWAYS` | 18, 7, 5, 3; all SCADA confirmations, at most 2.8 s |
+| `KILL_MINORITY` | 20, at most 326 ms; all of the harness's HTTP client, which has no fast failover |
+| the other 23 | 0 |
+
+### c7aa5ee6 on separate machines
+
+Three replicas had 4 cores each. The field, the harness and one gateway shared 8, and the other gateway had 4. The options were
+`--restoration --seed 90927 --duration 360 --faults 8`. `init` cannot configure IEC 104 stations, so a script wrote those files with `SimulatedField`.
+A first start failed before any load, because that script put a host name into `allowedClients`.
+
+The run made 63,987 decisions, and `audit verify` replayed all of them on each replica without a mismatch. No election happened without a fault.
+`RECOVERY` is untested in this mode. `ANSWER_TIME` failed with 1,005 of 66,819, of which 98 got no answer:
+
+| Fault | Late answers |
+| --- | --- |
+| power loss of all replicas, whose ports were open again after 6.4 s | 930; none sent more than 3 s after that. No permit for 8.1 s |
+| power loss of the leader, twice | 0, and 66 of at most 808 ms under a successor that had restarted 55 s before: 53 at the takeover, 13 after the old leader returned |
+| partition of a gateway | 8 SCADA confirmations |
+| partition of the leader, twice | 0, and 1 of 260 ms |
+| power loss or partition of a follower, pause of the leader, clock steps of an hour | 0 |
+
+The harness reported six more violations, none of them a wrong answer:
+
+- Five `SECTION_CHANGE` cases name one chattering contact at a `CACHED_REPLIES` station. The replayed states show it unknown from 5.4 s before the
+  first issue until the last dispatch, when its last known value was 66.4 s old. This is the false positive above, which is still not fixed.
+- One `OPENING_EXCEPTION` case is a SCADA opening, refused as `UNDELIVERABLE` during a handover 0.6 s after the gateway's partition healed. The harness
+  did not know of that fault. The breaker was already open.
+
+Two disconnectors moved under load because a breaker reclosed 1.3 and 1.9 s after their commands had arrived, which is a documented limit.
+
+Two rehearsals of bf178e99 with all processes on 2 cores failed `ANSWER_TIME` and `PROGRESS`. With 12 stations the storm's 1,000 tags left no
+command to permit, which also failed `NO_CRASH`. With 60 stations 73% of the answers were late. Neither violated a safety promise.
