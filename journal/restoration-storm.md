@@ -120,3 +120,33 @@ all the permits that block it in turn. A second run (`--seed 61`, 10,000 updates
 - 125 refusals named a dispatched command, at most 32.7 s after its dispatch: the window of 32 s, plus the allowance for a clock that is 2% fast and its error.
 
 So no limit is exceeded. Nothing bounds such a chain, because a refused opening reserves nothing. The refusal names the holder, who can dispatch or cancel.
+
+## Figures before the cheaper conflict checks
+
+One machine of 32 cores, seeds 9101 to 9103, `--warm-up 20 --duration 20`, alternately with 1.0.0. Bold figures miss a target.
+The first three rows are of `29728db`. The crowded ones, of `1f6e285`, are restorations with `--permits 1000 --holds 5000`.
+
+| Load | p99, ms | Empty entry | Maximum, ms | Blocked openings, % | Undecided, % | 1.0.0: p99, or failed requests |
+| --- | --- | --- | --- | --- | --- | --- |
+| Routine | 8.2 / 7.7 / 7.6 | 6.4-7.5 | 19-**57** | | 0 | 6.7 / 6.4 / 7.2 |
+| `--scenario blackout,degraded` | **20 / 22 / 23** | 10-14 | 41-**190** | | 0-0.04 | 7.1 / 8.9 / 9.9 |
+| Restoration, 20% silent | **14 / 14 / 16** | 8 | 31-**64** | 2-5 | 0 | 137 / 59 / 97 |
+| Crowded, `--silent 0` | **12 / 17 / 13** | 7-10 | 27-37 | 8-10 | 0 | 19 / 13 / 18 |
+| Crowded, `--silent 50` | **46 / 30 / 62** | 15-35 | **200-241** | **9-19** | 0-**0.4** | 29-35% fail |
+| Crowded, `--silent 90` | **55 / 47 / 40** | 16-21 | **206-245** | **17-42** | 0.04-**0.3** | 43-59% fail |
+
+No request of 3.0.0 failed, and no run had an accident or a verification mismatch. Silence should add at most 1 point of blocked openings;
+holds and dispatched commands at silent stations [require more](local-proofs.md). The longest request of a run held the state thread for **9 to 64 ms**, against 5.
+
+With `--command-rate 8000 --ramp-up 20 --warm-up 30 --duration 10`, the leader makes **3,590 / 3,578 / 3,377** decisions a second, against a target of
+20,000. Version 1.0.0, which has no proofs, keeps up with that rate.
+
+## Conditions of the series on c7aa5ee6
+
+[Performance](../docs/performance.md) has the results. The offered 14,000 commands/s did not saturate 1.0.0 in its second run.
+Steal time exceeded 15 s in four runs: the first capacity run of 1.0.0 (197 s), and the second capacity run (41 s), first blackout (29 s) and
+first tenfold routine run (21 s) of c7aa5ee6.
+
+The crowded runs had only about 70 emergency openings each. One with 90% silence blocked 35 of 67, a larger share than any run above, which had other seeds.
+We did not isolate that cause, or the cause of the tenfold tail. The first tenfold restoration also failed 302 of 12,026 requests in its warm-up.
+The crowded load without silence was not repeated.

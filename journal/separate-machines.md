@@ -129,3 +129,44 @@ Five replicas and two gateways have 4 cores each, with a round trip of 20 ms bet
 | The leader is cut from both gateways, 3 times: stations that turn unknown | none | none | all |
 | All stations restart and are down for 1.5 s, 5 and 10 times: slowest answer | 100 | **89 to 318**: conflict checks | 47 to 137 |
 | One user replays 256 event streams slowly: slowest answer; elections | 250 | 91; none | 220; one |
+
+## Figures before the cheaper conflict checks
+
+Times are in milliseconds, and bold figures miss a target.
+
+### 420 stations
+
+Three replicas have 8 cores each, and the load generator 4. The gateways and the field share two hosts of 8 cores. No request failed.
+
+    interlock bench --cluster cluster.json --warm-up 20 --duration 30
+
+| Load | Commit | p99 | Maximum | p99 relative to an empty entry |
+| --- | --- | --- | --- | --- |
+| Routine; the target is 1.2 times an empty entry | `17001c0` | 19 | 110 | 1.09 |
+| Beside 60 consoles (`ConsoleBenchmark`), on other hosts | before `a4b5528` | 24 / 24 | 69 / 57 | 1.15 / 0.94 |
+| `--scenario blackout,degraded`; the same target | `17001c0` | 23 | 53 | **1.45** |
+| `--scenario restoration`; the targets are 10 and 50 | `b5ac657` / `17001c0` | **18 / 22** | **152** / 47 | 1.59 / 1.78 |
+| The same with `--silent 50 --permits 1000 --holds 5000` | `b5ac657` | **80** | **263** | 1.72 |
+| The restoration on replicas with 2 cores, which used at most 691 MiB | `b5ac657` | **29** | **66** | 1.47 |
+
+With `--command-rate 8000 --ramp-up 25 --warm-up 45 --duration 20`, the leader makes **2,378** decisions a second, against a target of
+20,000, and sheds the rest. Dispatches then have a p99 of 32, and none fails.
+
+### Large grids
+
+The hosts are the same, with 4,200 stations, eight gateways and `daeb5ee`. Each run includes a model activation and a leader kill.
+
+    interlock bench --cluster cluster.json --update-rate 1500000 --command-rate 600 --warm-up 30 --duration 60 --seed 321
+
+That is the tenfold load. The routine work adds `--held-permits 10000`, and the restoration `--scenario restoration --holds 5000 --tags 10000`.
+The targets are a p99 of 25 and a maximum of 250. **Both loads overload the leader's state thread.** Version 1.0.0 ran the routine one for
+an hour, without an activation or a kill, with p99 30 and no failure.
+
+| Work | Failed commands | Failed dispatches and emergency requests | p99 of dispatches | Longest gap |
+| --- | --- | --- | --- | --- |
+| Routine | **39%** | 0 of 16,349 | 226 | 276 |
+| Restoration | **31%** | 1 of 20,719 | 1,524 | 381 |
+| Restoration with `--command-rate 300` | 1.6%, at the activation and the kill | 0 of 11,869 | 221 | 175 |
+
+Apart from the 5 to 10 s after those events, the full restoration's dispatches and emergency requests have a p99 of 51 to 243. No run had an accident
+or a verification mismatch.
