@@ -53,3 +53,7 @@ Decisions, tags, users, rule modes, the model and a retry were unchanged, as wer
 steps again. The 2.0.0 client read every list while a replica, a gateway and a station were lost. Only `AlarmCode` has new values, on a route that it does not know.
 
 On 32 cores, 29728dbf passes in both orders at the default rate: none of 41,519 requests failed, and the slowest took 179 ms.
+
+After the work on speed, ac27aa53 failed on 16 cores beside simulation runs: 2,198 of 18,429 requests failed, and the load ended before the upgrade.
+A second run had 32 cores and `LOAD_SECONDS=240`. Replicas first, none of 27,675 requests failed, the slowest took 105 ms, and the audits and restores passed.
+**Gateways first, 10 of 27,692 failed** and 331 took over 250 ms, without an accident or mismatch. We did not find out which release led then. This is open.
