@@ -173,7 +173,8 @@ public final class CommandEvaluator {
 
     /** Returns whether {@code command}, which has no permit, could violate a hold on {@code section}. */
     public boolean violatesHold(Command command, int section) {
-        List<OutstandingCommand> commands = List.of(OutstandingCommand.ofIssued("", "", command));
+        List<OutstandingCommand> commands = List.of(new OutstandingCommand(
+                "", "", command, OutstandingCommand.Phase.ISSUED, OutstandingCommand.NO_RETENTION, 0));
         return findHoldViolator(section, device -> device == command.device() ? commands : List.of()) != null;
     }
 

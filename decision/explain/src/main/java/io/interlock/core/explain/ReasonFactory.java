@@ -276,7 +276,7 @@ final class ReasonFactory {
                             worlds,
                             frame.withView(view),
                             IntList.of(terminal),
-                            new Barrier(Feature.VOLTAGE, IntSet.of()),
+                            new Barrier(Feature.VOLTAGE),
                             Long.MAX_VALUE,
                             node -> {
                                 model.getShuntPoints(node).forEach(point -> worlds.getPointValue(frame, point));

@@ -13,6 +13,8 @@ import io.interlock.core.kernel.Kernel;
 import io.interlock.core.kernel.Prover;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.prover.search.ProofSearch;
+import io.interlock.core.prover.search.WorkMeter;
+import io.interlock.core.prover.topology.SweepingSupportCache;
 import io.interlock.oracle.Oracle;
 import io.interlock.oracle.TestCommand;
 import java.util.List;
@@ -69,7 +71,8 @@ class ExposureTest {
     }
 
     private static int checkCommand(Scenario scenario, TestCommand command, long seed) {
-        Judgment judgment = new Kernel(scenario.getState())
+        Judgment judgment = new Kernel(
+                        scenario.getState(), new SweepingSupportCache(scenario.getState()), new WorkMeter())
                 .judgeCommand(
                         new CommandRequest(
                                 Scenario.toCommand(command, scenario.getModel()), null, Map.of(), scenario.getModes()),

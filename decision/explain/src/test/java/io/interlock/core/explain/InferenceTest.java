@@ -21,7 +21,6 @@ import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
-import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
@@ -33,6 +32,7 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.IdIndex;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.prover.topology.TopologyState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -90,7 +90,8 @@ class InferenceTest {
             Frame frame = Frame.CONDUCTING
                     .withView(random.nextBoolean() ? View.CONDUCTING : View.ISOLATION)
                     .withMode(random.nextBoolean() ? Mode.WORLD : Mode.UNKNOWN_ACTIVE);
-            Barrier barrier = new Barrier(FEATURES.get(random.nextInt(FEATURES.size())), IntSet.of(selectNode()));
+            Barrier barrier =
+                    new Barrier(FEATURES.get(random.nextInt(FEATURES.size())), IntSet.of(selectNode()), List.of());
             int start = selectNode();
             Support.Recorder recorder = new Support.Recorder();
             IntList region = traversal.listRegion(
@@ -132,7 +133,7 @@ class InferenceTest {
         model = scenario.getModel();
         Support.Recorder recorder = new Support.Recorder();
         int start = model.getNodes().requireIndex("s");
-        Barrier barrier = new Barrier(Feature.NONE, IntSet.of(model.getNodes().requireIndex("x")));
+        Barrier barrier = new Barrier(Feature.NONE, IntSet.of(model.getNodes().requireIndex("x")), List.of());
 
         assertThat(new Traversal(model, new WorkMeter())
                         .listRegion(

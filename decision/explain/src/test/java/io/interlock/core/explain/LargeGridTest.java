@@ -20,6 +20,8 @@ import io.interlock.core.model.Action;
 import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.search.ProofSearch;
+import io.interlock.core.prover.search.WorkMeter;
+import io.interlock.core.prover.topology.SweepingSupportCache;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.generator.GridGenerator;
 import io.interlock.oracle.TestCommand;
@@ -140,7 +142,7 @@ class LargeGridTest {
             Command command = drawCommand(step % 2 == 0 ? 1_500 : model.getSwitchCount());
             Verdict verdict = scenario.createChecker().checkCommand(command);
             if (step % 10 == 0 && verdict.reasons().stream().noneMatch(Reason::undecided)) {
-                Judgment judgment = new Kernel(state)
+                Judgment judgment = new Kernel(state, new SweepingSupportCache(state), new WorkMeter())
                         .judgeCommand(
                                 new CommandRequest(command, null, Map.of(), RuleModes.DEFAULTS),
                                 new ProofSearch(state.getWorkspace(), 100_000_000));

@@ -12,12 +12,12 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
 import io.interlock.core.kernel.logic.View;
-import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.prover.search.WorkMeter;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -77,7 +77,7 @@ class BarrierTest {
                 .containsExactly(3);
         assertThat(deriveFromLoadPath(not(frame.reaches(1, Feature.SOURCE))).features())
                 .isEqualTo(Feature.SOURCE);
-        assertThat(deriveFromLoadPath(not(frame.reaches(3, Feature.SOURCE))).isEmpty())
+        assertThat(deriveFromLoadPath(not(frame.reaches(3, Feature.SOURCE))).equals(Barrier.NONE))
                 .isTrue();
     }
 

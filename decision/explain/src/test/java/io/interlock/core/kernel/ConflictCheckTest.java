@@ -16,7 +16,6 @@ import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.View;
-import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand;
@@ -27,6 +26,8 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.search.Solution;
+import io.interlock.core.prover.search.WorkMeter;
+import io.interlock.core.prover.topology.SweepingSupportCache;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.generator.GridGenerator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -158,7 +159,7 @@ class ConflictCheckTest {
                 scenario.addHold(model.getNodes().getId(node));
             }
         }
-        PermitIndex index = new PermitIndex(state, RuleModes.DEFAULTS, new SupportCache(model));
+        PermitIndex index = new PermitIndex(state, RuleModes.DEFAULTS, new SweepingSupportCache(state));
         Deque<OutstandingCommand> permits = new ArrayDeque<>();
         long conflictCount = 0;
         for (int step = 0; step < COMMANDS_PER_SEED; step++) {

@@ -8,7 +8,6 @@ import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.logic.Gain;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.Traversal;
-import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.OutstandingCommand.Phase;
 import io.interlock.core.model.GridModel;
@@ -16,6 +15,8 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.search.Solution;
+import io.interlock.core.prover.search.WorkMeter;
+import io.interlock.core.prover.topology.SweepingSupportCache;
 import io.interlock.oracle.Oracle;
 import io.interlock.oracle.TestCommand;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -125,7 +126,7 @@ class ExposureRowsTest {
         ExposedRegions regions =
                 new ExposedRegions(movement, facts, new ClaimChecker(search, new Traversal(model, new WorkMeter())));
         List<Obligation> obligations = new PermitIndex(
-                        scenario.getState(), scenario.getModes(), new SupportCache(model))
+                        scenario.getState(), scenario.getModes(), new SweepingSupportCache(scenario.getState()))
                 .listObligations(device, ExposureTable.getGroups(movement));
         Predicate<Obligation> isExposed = obligation -> requireNonNull(
                         command.isClose()

@@ -17,7 +17,6 @@ import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
-import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
@@ -34,12 +33,14 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.prover.search.WorkMeter;
+import io.interlock.core.prover.topology.SweepingSupportCache;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Checks the branches of the kernel that random networks rarely make decisive. */
@@ -55,19 +56,22 @@ class KernelComponentTest {
     private final int device = model.getPoints().requireIndex("Q");
     private final Command close = new Command(device, Action.CLOSE, false);
 
+    /** A {@link SupportCache} may return any entry for any command. */
     @Test
     void sharesASupportOnlyBetweenObligationsWithOneFormula() {
-        List<Obligation> obligations =
-                List.of(close, new Command(device, Action.OPEN, false), new Command(device, Action.CLOSE, true))
-                        .stream()
-                        .flatMap(command -> listObligations(command).stream())
-                        .toList();
+        List<Obligation> obligations = Stream.of(
+                        close,
+                        new Command(device, Action.OPEN, false),
+                        new Command(device, Action.CLOSE, true),
+                        new Command(model.getPoints().requireIndex("E"), Action.OPEN, false),
+                        new Command(model.getPoints().requireIndex("E"), Action.CLOSE, false))
+                .flatMap(command -> listObligations(command).stream())
+                .toList();
         for (Obligation proven : obligations) {
-            SupportCache cache = new SupportCache(model);
-            cache.putSupport(proven, new Support(new Support.Recorder()));
+            ProvenFormula entry = createEntry(proven, Support.EMPTY);
 
             assertThat(obligations)
-                    .allSatisfy(other -> assertThat(cache.findSupport(other, facts) != null)
+                    .allSatisfy(other -> assertThat(entry.provesObligation(other, facts))
                             .isEqualTo(other.permit().equals(proven.permit())
                                     && other.category().rule()
                                             == proven.category().rule()
@@ -82,8 +86,8 @@ class KernelComponentTest {
         Support.Recorder recorder = new Support.Recorder();
         assertThat(facts.withStatus(earth, 0).withRecorder(recorder).getStatus(earth))
                 .isZero();
-        SupportCache cache = new SupportCache(model);
-        listObligations(close).forEach(obligation -> cache.putSupport(obligation, new Support(recorder)));
+        SupportCache cache = new SweepingSupportCache(state);
+        listObligations(close).forEach(obligation -> cache.putEntry(createEntry(obligation, new Support(recorder))));
         state.putOutstanding(createPermit(close));
         PermitIndex index = new PermitIndex(state, scenario.getModes(), cache);
         ClaimChecker checker = new ClaimChecker(claim -> List.of(), new Traversal(model, new WorkMeter()));
@@ -118,18 +122,18 @@ class KernelComponentTest {
     @Test
     void evictsOnlyTheSupportsOfCommandsWithoutAPermit() {
         Obligation obligation = listObligations(close).getFirst();
-        SupportCache cache = new SupportCache(model);
-        cache.putSupport(obligation, new Support(new Support.Recorder()));
-        Runnable sweep =
-                () -> IntStream.range(0, 4_096).forEach(count -> cache.putRuleSupports(close, Map.of(), state));
+        SupportCache cache = new SweepingSupportCache(state);
+        ProvenFormula entry = createEntry(obligation, new Support(new Support.Recorder()));
+        cache.putEntry(entry);
+        Runnable sweep = () -> IntStream.range(0, 4_096).forEach(count -> cache.evictEntries());
 
         state.putOutstanding(obligation.permit());
         sweep.run();
-        assertThat(cache.findSupport(obligation, facts)).isNotNull();
+        assertThat(cache.getEntries(entry.commandIndex)).containsExactly(entry);
 
         state.removeOutstanding(device, obligation.permit().permitId());
         sweep.run();
-        assertThat(cache.findSupport(obligation, facts)).isNull();
+        assertThat(cache.getEntries(entry.commandIndex)).isEmpty();
     }
 
     @Test
@@ -203,18 +207,13 @@ class KernelComponentTest {
     }
 
     @Test
-    void sharesSupportsOnlyWithAKernelOfTheSameModel() {
-        Kernel kernel = new Kernel(state);
+    void acceptsNoSupportOfAnotherModel() {
+        Obligation obligation = listObligations(close).getFirst();
         GridModel otherModel = new TestNetworkBuilder().addSensor("V", "a").buildModel();
 
-        assertThat(kernel).extracting("cache").satisfies(cache -> {
-            assertThat(kernel.copyFor(new NetworkState(model)))
-                    .extracting("cache")
-                    .isSameAs(cache);
-            assertThat(kernel.copyFor(new NetworkState(otherModel)))
-                    .extracting("cache")
-                    .isNotSameAs(cache);
-        });
+        assertThat(createEntry(obligation, Support.EMPTY)
+                        .provesObligation(obligation, new Facts(new NetworkState(otherModel))))
+                .isFalse();
     }
 
     @Test
@@ -289,6 +288,11 @@ class KernelComponentTest {
     private Truth selectValue(Step.Selection selection, Mode mode) {
         return WorldSet.ofSelection(facts.withStatus(device, Status.UNKNOWN | Status.OPEN_PERMIT), selection)
                 .getPointValue(Frame.CONDUCTING.withMode(mode), device);
+    }
+
+    private ProvenFormula createEntry(Obligation obligation, Support support) {
+        return new ProvenFormula(
+                model, obligation.permit().command(), obligation.category().getNumber(), support);
     }
 
     private OutstandingCommand createPermit(Command command) {

@@ -10,7 +10,6 @@ import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
-import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Feature;
@@ -19,9 +18,11 @@ import io.interlock.core.model.Adjacency;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.prover.search.WorkMeter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,7 @@ class TraversalTest {
 
     @Test
     void recordsOnlyTheOpenBoundaryAndThePathToTheBarrier() {
-        Barrier barrier = new Barrier(Feature.NONE, IntSet.of(model.getNodes().requireIndex("x")));
+        Barrier barrier = new Barrier(Feature.NONE, IntSet.of(model.getNodes().requireIndex("x")), List.of());
         assertThat(facts.withRecorder(traversal.resetRecorder())
                         .getStatus(model.getPoints().requireIndex("O2")))
                 .isZero();
@@ -94,7 +95,7 @@ class TraversalTest {
                         worlds,
                         Frame.CONDUCTING,
                         starts,
-                        new Barrier(Feature.NONE, IntSet.of(barrierNode)),
+                        new Barrier(Feature.NONE, IntSet.of(barrierNode), List.of()),
                         Long.MAX_VALUE,
                         visited::add);
 

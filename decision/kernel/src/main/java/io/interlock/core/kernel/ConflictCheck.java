@@ -132,7 +132,7 @@ final class ConflictCheck {
                 for (Obligation obligation : index.listObligations(device, groupMask)) {
                     checker.traversal().getMeter().addSteps(1);
                     if (movement.device() == IdIndex.ABSENT
-                            || index.cache.findSupport(obligation, addPermit(obligation.selectReadings(rules.facts())))
+                            || index.findSupport(obligation, addPermit(obligation.selectReadings(rules.facts())))
                                     == null) {
                         obligations.merge(obligation, groupMask, (one, other) -> one | other);
                         groups |= obligation.groupMask();
@@ -186,8 +186,7 @@ final class ConflictCheck {
         Facts view = obligation.selectReadings(rules.facts());
         Facts moved = addPermit(view);
         // That the permit still passes is the simplest claim, and its support can be kept.
-        BooleanSupplier stillPasses =
-                () -> index.cache.proveObligation(obligation, Kind.PERMIT_STILL_PASSES, moved, checker);
+        BooleanSupplier stillPasses = () -> index.proveObligation(obligation, Kind.PERMIT_STILL_PASSES, moved, checker);
         boolean defersCondition = condition == Condition.VIOLATES_STATE_RULE
                 && !conditions.containsKey(condition)
                 && deferralCount++ < MAX_DEFERRAL_COUNT;

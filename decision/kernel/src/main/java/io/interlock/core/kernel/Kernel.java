@@ -11,10 +11,10 @@ import io.interlock.core.kernel.Claim.Kind;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.StepCounter;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.View;
-import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
@@ -41,25 +41,11 @@ public final class Kernel {
     private final SupportCache cache;
     private @Nullable PermitIndex index;
 
-    public Kernel(NetworkState state) {
-        this(state, new SupportCache(state.getModel()));
-    }
-
-    private Kernel(NetworkState state, SupportCache cache) {
+    public Kernel(NetworkState state, SupportCache cache, StepCounter meter) {
         this.state = state;
         this.cache = cache;
         model = state.getModel();
-        traversal = new Traversal(model, new WorkMeter());
-    }
-
-    /** Returns the meter for all work on this state, the prover's included. */
-    public WorkMeter getWorkMeter() {
-        return traversal.getMeter();
-    }
-
-    /** Returns a kernel for {@code stateCopy}. It shares the supports of this one, also across threads. */
-    public Kernel copyFor(NetworkState stateCopy) {
-        return stateCopy.getModel().equals(model) ? new Kernel(stateCopy, cache) : new Kernel(stateCopy);
+        traversal = new Traversal(model, meter);
     }
 
     /** Judges a new command or a dispatch. */
@@ -85,7 +71,10 @@ public final class Kernel {
         }
         // The obligations of an opening have other formulas than its own rules.
         if (!movement.isOpening()) {
-            cache.putRuleSupports(command, check.supports(), state);
+            cache.evictEntries();
+            check.supports()
+                    .forEach((rule, support) ->
+                            cache.putEntry(new ProvenFormula(model, command, ~rule.ordinal(), support)));
         }
         return new Judgment(null, violations, conflicts, new Authorization(request, conflicts, check.supports()));
     }

@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the permits that a command may endanger where it has no bounded region. Each obligation in the {@link
@@ -36,7 +37,7 @@ final class PermitIndex {
     private static final int STEPS_PER_DEVICE = 4;
 
     final RuleModes modes;
-    final SupportCache cache;
+    private final SupportCache cache;
     private final NetworkState state;
     private final Facts current;
     private final Int2ObjectMap<IntList> blocksByDevice = new Int2ObjectOpenHashMap<>();
@@ -76,13 +77,36 @@ final class PermitIndex {
             for (Obligation obligation : listObligations(device, unprovenGroupsByDevice.get(device))) {
                 Facts facts = obligation.selectReadings(current);
                 // Another copy of the state may have found a support. Few permits in a silent station have one.
-                if (cache.findSupport(obligation, facts) == null && !Status.isSilent(facts.getStatus(device))) {
-                    cache.proveObligation(obligation, Claim.Kind.PERMIT_PASSES, facts, checker);
+                if (findSupport(obligation, facts) == null && !Status.isSilent(facts.getStatus(device))) {
+                    proveObligation(obligation, Claim.Kind.PERMIT_PASSES, facts, checker);
                 }
             }
             updateDevice(device);
         }
         return !renewalQueue.isEmpty();
+    }
+
+    /** Returns whether {@code obligation} is proven on {@code facts}, and keeps the support for later commands. */
+    boolean proveObligation(Obligation obligation, Claim.Kind kind, Facts facts, ClaimChecker checker) {
+        Support support = checker.findSupport(obligation.createClaim(kind, facts));
+        if (support != null) {
+            int number = obligation.category().getNumber();
+            cache.putEntry(
+                    new ProvenFormula(facts.getModel(), obligation.permit().command(), number, support));
+        }
+        return support != null;
+    }
+
+    /** Returns a cached support that proves {@code obligation} on {@code facts}, or null. */
+    @Nullable
+    Support findSupport(Obligation obligation, Facts facts) {
+        int commandIndex = ProvenFormula.computeIndex(obligation.permit().command());
+        for (ProvenFormula entry : cache.getEntries(commandIndex)) {
+            if (entry.provesObligation(obligation, facts)) {
+                return entry.support;
+            }
+        }
+        return null;
     }
 
     /** Lists the obligations of the permits of {@code device} that are in one of the groups of {@code groupMask}. */
@@ -120,7 +144,7 @@ final class PermitIndex {
         IntList blocks = new IntArrayList();
         long unprovenGroups = 0;
         for (Obligation obligation : listObligations(device, ExposureTable.INDEXED_GROUPS)) {
-            Support support = cache.findSupport(obligation, obligation.selectReadings(current));
+            Support support = findSupport(obligation, obligation.selectReadings(current));
             if (support == null) {
                 unprovenGroups |= obligation.groupMask() & ExposureTable.INDEXED_GROUPS;
             } else {

@@ -178,6 +178,12 @@ public final class CommandTraffic {
     }
 
     private void issuePermit(Command command) {
-        state.putOutstanding(OutstandingCommand.ofIssued("P" + command.device(), "operator", command));
+        state.putOutstanding(new OutstandingCommand(
+                "P" + command.device(),
+                "operator",
+                command,
+                OutstandingCommand.Phase.ISSUED,
+                OutstandingCommand.NO_RETENTION,
+                0));
     }
 }

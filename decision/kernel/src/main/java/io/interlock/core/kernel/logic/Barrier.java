@@ -18,16 +18,8 @@ import java.util.List;
 public record Barrier(int features, IntSet nodes, List<Atom> partialAtoms) {
     public static final Barrier NONE = new Barrier(Feature.NONE);
 
-    public Barrier(int features, IntSet nodes) {
-        this(features, nodes, List.of());
-    }
-
     public Barrier(int features) {
-        this(features, IntSet.of());
-    }
-
-    public boolean isEmpty() {
-        return features == Feature.NONE && nodes.isEmpty() && partialAtoms.isEmpty();
+        this(features, IntSet.of(), List.of());
     }
 
     /** Returns what the path of {@code atom} cannot reach in those {@code worlds} that satisfy it and {@code assumptions}. */

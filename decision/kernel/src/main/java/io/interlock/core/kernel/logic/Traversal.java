@@ -25,7 +25,7 @@ public final class Traversal {
     private static final int VISITED = -2;
 
     private final Adjacency adjacency;
-    private final WorkMeter meter;
+    private final StepCounter meter;
     private final Support.Recorder sharedRecorder = new Support.Recorder();
 
     /** For each node, {@link #firstNumber} plus its index in {@link #queue} when it was added, or less if it is not there. */
@@ -42,7 +42,7 @@ public final class Traversal {
     private int firstNumber = 1;
     private int size;
 
-    public Traversal(GridModel model, WorkMeter meter) {
+    public Traversal(GridModel model, StepCounter meter) {
         this.meter = meter;
         adjacency = model.getAdjacency();
         numbers = new int[model.getNodes().size()];
@@ -51,7 +51,7 @@ public final class Traversal {
         parentEdges = new int[numbers.length];
     }
 
-    public WorkMeter getMeter() {
+    public StepCounter getMeter() {
         return meter;
     }
 

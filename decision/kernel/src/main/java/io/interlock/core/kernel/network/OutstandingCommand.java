@@ -19,11 +19,6 @@ public record OutstandingCommand(
         OVERDUE
     }
 
-    /** Returns an ISSUED permit that retains no reading. */
-    public static OutstandingCommand ofIssued(String permitId, String holder, Command command) {
-        return new OutstandingCommand(permitId, holder, command, Phase.ISSUED, NO_RETENTION, 0);
-    }
-
     public boolean isDispatched() {
         return phase != Phase.ISSUED;
     }

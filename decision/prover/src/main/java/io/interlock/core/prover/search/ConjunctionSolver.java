@@ -277,7 +277,7 @@ final class ConjunctionSolver {
         budget.addSteps(literals.size());
         Barrier barrier = Barrier.deriveFrom(literals, atom, cache.worlds);
         // Without a barrier or an assumption, the bounds have tried these cuts.
-        if (isExhaustive || cache.worlds.hasAssumptions() || !barrier.isEmpty()) {
+        if (isExhaustive || cache.worlds.hasAssumptions() || !barrier.equals(Barrier.NONE)) {
             cuts.add(CutSearch.ofStart(cache, atom, barrier));
             CutSearch fromTargets =
                     atom.isConnection() || isExhaustive ? CutSearch.ofTargets(cache, atom, barrier) : null;

@@ -97,7 +97,7 @@ final class PathRouter {
 
     private PathFinder.Result findPathAvoiding(SearchCache cache, Atom atom, Barrier barrier) {
         WorldSet worlds = cache.worlds;
-        if (barrier.isEmpty()) {
+        if (barrier.equals(Barrier.NONE)) {
             return budget.findPath(cache, atom, Truth.UNCERTAIN, Long.MAX_VALUE);
         }
         if (barrier.nodes().contains(atom.start())) {

@@ -1,6 +1,5 @@
 package io.interlock.core.prover.search;
 
-import io.interlock.core.kernel.logic.WorkMeter;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

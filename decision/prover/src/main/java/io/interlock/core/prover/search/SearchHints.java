@@ -2,7 +2,6 @@ package io.interlock.core.prover.search;
 
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.kernel.logic.Formula;
-import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.model.GridModel;
 import it.unimi.dsi.fastutil.HashCommon;

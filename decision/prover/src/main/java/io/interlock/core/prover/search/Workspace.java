@@ -1,7 +1,6 @@
 package io.interlock.core.prover.search;
 
 import io.interlock.core.kernel.logic.Traversal;
-import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.NetworkState;
 import java.util.function.Supplier;
 

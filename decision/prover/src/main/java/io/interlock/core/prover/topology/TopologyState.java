@@ -6,13 +6,13 @@ import io.interlock.core.api.Reading;
 import io.interlock.core.kernel.Kernel;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Frame;
-import io.interlock.core.kernel.logic.WorkMeter;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.NetworkState;
 import io.interlock.core.kernel.network.OutstandingCommand;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.prover.search.ProofCache;
 import io.interlock.core.prover.search.SearchGuide;
+import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.prover.search.Workspace;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * An instance is therefore not thread-safe even for reading; give each thread its own {@link #copy}.
  */
 public final class TopologyState extends NetworkState {
+    private final WorkMeter meter = new WorkMeter();
+    private final SweepingSupportCache supportCache;
     private final Kernel kernel;
     private final SearchGuide guide;
     private final ProofCache proofCache;
@@ -36,14 +38,16 @@ public final class TopologyState extends NetworkState {
     /** Creates a state in which no point has reported. */
     public TopologyState(GridModel model) {
         super(model);
-        kernel = new Kernel(this);
+        supportCache = new SweepingSupportCache(this);
+        kernel = new Kernel(this, supportCache, meter);
         proofCache = new ProofCache();
         guide = new SearchGuide(model, new Facts(this).getFeatureIndex());
     }
 
     private TopologyState(TopologyState original) {
         super(original);
-        kernel = original.kernel.copyFor(this);
+        supportCache = new SweepingSupportCache(this, original.supportCache);
+        kernel = new Kernel(this, supportCache, meter);
         guide = original.guide;
         proofCache = original.proofCache;
     }
@@ -62,7 +66,7 @@ public final class TopologyState extends NetworkState {
 
     /** Returns the meter that counts and limits all work of the checks on this state. */
     public WorkMeter getWorkMeter() {
-        return kernel.getWorkMeter();
+        return meter;
     }
 
     public Workspace getWorkspace() {

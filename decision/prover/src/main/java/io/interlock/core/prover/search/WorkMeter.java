@@ -1,9 +1,10 @@
-package io.interlock.core.kernel.logic;
+package io.interlock.core.prover.search;
 
+import io.interlock.core.kernel.logic.StepCounter;
 import java.util.function.Supplier;
 
 /** Counts all work of the checks on one state, in steps that each take about as long as visiting a node. */
-public final class WorkMeter {
+public final class WorkMeter implements StepCounter {
     private long stepCount;
     private long maxStepCount = Long.MAX_VALUE;
 
@@ -16,10 +17,12 @@ public final class WorkMeter {
         }
     }
 
+    @Override
     public long getStepCount() {
         return stepCount;
     }
 
+    @Override
     public void addSteps(long count) {
         stepCount += count;
         if (stepCount > maxStepCount) {
