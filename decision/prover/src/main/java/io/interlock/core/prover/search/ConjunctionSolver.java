@@ -34,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 final class ConjunctionSolver {
     private static final int SHORT_SEARCH_VISITS = 32;
     private static final int LOCAL_SEARCH_VISITS = 512;
+
+    /** From the round with this limit on, an undecided cut is followed by a search for a path to its barrier. */
+    private static final int MIN_FLOOD_VISITS = 128;
+
+    /** That search may visit this many times the nodes of the round, because the kernel checks only its path. */
+    private static final int PATH_VISITS_FACTOR = 16;
     /** Of a longer list of collisions, only this many at each end are tested for being unavoidable. */
     private static final int MAX_TESTED_COLLISIONS = 4;
     /** Every split on an atom adds a literal, whose cost grows with their square. */
@@ -269,8 +275,44 @@ final class ConjunctionSolver {
                     iterator.remove();
                 }
             }
+            Step.Path path = findPathToBarrier(cache, pending, visitLimit);
+            if (path != null) {
+                return prependPath(path, addLiteral(path.atom(), true).findBlockedPath(cache, required, maxVisits));
+            }
         }
         return null;
+    }
+
+    /**
+     * A cut that enters the meshed grid floods it until it meets a node of its barrier, and so does the kernel. A search from
+     * both ends finds that path far sooner, and as a literal it moves the barrier to where the cut enters the grid.
+     */
+    private Step.@Nullable Path findPathToBarrier(SearchCache cache, List<CutSearch> cuts, long visitLimit) {
+        if (visitLimit < MIN_FLOOD_VISITS || literals.size() >= MAX_LITERAL_COUNT) {
+            return null;
+        }
+        for (CutSearch cut : cuts.reversed()) {
+            for (Atom atom : cut.region.listBlockingConnections(visitLimit / 2)) {
+                PathFinder.Result result = budget.findPath(cache, atom, Truth.TRUE, PATH_VISITS_FACTOR * visitLimit);
+                if (result.isFound() && !literals.contains(new Literal(atom, true))) {
+                    return new Step.Path(atom, result.edges());
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Replaces the literal of the certain {@code path} in the core of {@code refuted} by its proof. */
+    private static @Nullable Refuted prependPath(Step.Path path, @Nullable Refuted refuted) {
+        Literal literal = new Literal(path.atom(), true);
+        if (refuted == null || !refuted.core().contains(literal)) {
+            return refuted;
+        }
+        Set<Literal> core = new HashSet<>(refuted.core());
+        core.remove(literal);
+        List<Step> steps = new ArrayList<>(List.of(new Step.AtomSplit(path.atom()), path, new Step.Contradiction()));
+        steps.addAll(refuted.steps());
+        return new Refuted(core, steps);
     }
 
     private void addCuts(SearchCache cache, Atom atom, boolean isExhaustive, List<CutSearch> cuts) {

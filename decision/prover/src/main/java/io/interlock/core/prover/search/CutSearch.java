@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class CutSearch {
     final Step.Cut cut;
 
-    private final RegionSearch region;
+    final RegionSearch region;
     private final SearchGraph graph;
     /** Its targets are the nodes that the region must lack. */
     private final Atom remainder;

@@ -9,6 +9,7 @@ import io.interlock.core.model.IdIndex;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -70,6 +71,18 @@ final class RegionSearch {
     /** For a search with one start, returns whether it has these arguments. */
     boolean hasOrigin(int start, Barrier other) {
         return seeds.getInt(0) == start && barrier.features() == other.features() && barrier.equals(other);
+    }
+
+    /** Returns the connections that would each block the certain component that is being examined, if it has {@code minNodeCount} nodes. */
+    List<Atom> listBlockingConnections(long minNodeCount) {
+        List<Atom> atoms = new ArrayList<>();
+        if (nodes.getSize() - acceptedCount >= minNodeCount) {
+            int seed = nodes.getInt(acceptedCount);
+            for (int node : barrierNodes) {
+                atoms.add(new Atom(certain.frame, Math.min(seed, node), Feature.NONE, Math.max(seed, node), null));
+            }
+        }
+        return atoms;
     }
 
     long getVisitCount() {
