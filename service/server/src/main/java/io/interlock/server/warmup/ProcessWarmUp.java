@@ -21,8 +21,12 @@ import io.interlock.replica.node.Replica;
 import io.interlock.replica.peer.PeerMessage;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,11 +78,13 @@ public final class ProcessWarmUp {
 
     /** Runs beside the service on at most half a core, until enough synthetic or real commands are decided. */
     private static void exerciseDecisions(Replica replica, ModelCache models) {
+        EncodedModel model = retryUntilAvailable(() -> replica.getService()
+                .queryState(ReplicaService.SYSTEM_USER, Consistency.RECENT, InterlockState::getEncodedModel));
+        if (model == null) {
+            return;
+        }
         long startNs = System.nanoTime();
         try {
-            EncodedModel model = replica.getService()
-                    .queryState(ReplicaService.SYSTEM_USER, Consistency.RECENT, InterlockState::getEncodedModel)
-                    .join();
             DecisionWarmUp warmUp = new DecisionWarmUp(model, models);
             int commandCount = Math.min(MAX_COMMAND_COUNT, warmUp.getDeviceCount());
             for (int count = 0;
@@ -95,6 +101,18 @@ public final class ProcessWarmUp {
         } catch (RuntimeException e) {
             LOGGER.warn("The warm-up of the evaluator ended early: {}", e.toString());
         }
+    }
+
+    /** Loading a large state or catching up can take longer than {@link #QUORUM_TIMEOUT}. Returns null after an interrupt. */
+    static <T> @Nullable T retryUntilAvailable(Supplier<CompletableFuture<T>> query) {
+        while (!Thread.currentThread().isInterrupted()) {
+            try {
+                return query.get().join();
+            } catch (CompletionException e) {
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            }
+        }
+        return null;
     }
 
     private static void exerciseCommandPath() {
