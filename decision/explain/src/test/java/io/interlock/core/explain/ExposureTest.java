@@ -11,7 +11,9 @@ import io.interlock.core.kernel.CommandRequest;
 import io.interlock.core.kernel.Judgment;
 import io.interlock.core.kernel.Kernel;
 import io.interlock.core.kernel.Prover;
+import io.interlock.core.kernel.RandomStepCounter;
 import io.interlock.core.kernel.logic.Step;
+import io.interlock.core.kernel.logic.StepCounter;
 import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.prover.topology.SweepingSupportCache;
@@ -19,6 +21,7 @@ import io.interlock.oracle.Oracle;
 import io.interlock.oracle.TestCommand;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,18 +64,19 @@ class ExposureTest {
                             ? RuleMode.OVERRIDABLE
                             : RuleMode.DO_NOT_CHECK);
         }
+        SplittableRandom random = new SplittableRandom(seed);
         long conflictCount = 0;
         for (int step = 0; step < COMMANDS_PER_SEED; step++) {
             TestCommand command = generator.generateCommand();
-            conflictCount += checkCommand(scenario, command, seed);
+            conflictCount += checkCommand(scenario, command, seed, new WorkMeter());
+            checkCommand(scenario, command, seed, new RandomStepCounter(random));
             generator.recordOutcome(command, step % 2 == 0);
         }
         return conflictCount;
     }
 
-    private static int checkCommand(Scenario scenario, TestCommand command, long seed) {
-        Judgment judgment = new Kernel(
-                        scenario.getState(), new SweepingSupportCache(scenario.getState()), new WorkMeter())
+    private static int checkCommand(Scenario scenario, TestCommand command, long seed, StepCounter meter) {
+        Judgment judgment = new Kernel(scenario.getState(), new SweepingSupportCache(scenario.getState()), meter)
                 .judgeCommand(
                         new CommandRequest(
                                 Scenario.toCommand(command, scenario.getModel()), null, Map.of(), scenario.getModes()),

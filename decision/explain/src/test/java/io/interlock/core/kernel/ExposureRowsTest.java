@@ -1,9 +1,11 @@
 package io.interlock.core.kernel;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Reading;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.RuleMode;
+import io.interlock.core.api.RuleModes;
 import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.logic.Gain;
 import io.interlock.core.kernel.logic.SwitchMovement;
@@ -15,37 +17,65 @@ import io.interlock.core.model.Position;
 import io.interlock.core.model.TestNetworkBuilder;
 import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.search.Solution;
-import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.prover.topology.SweepingSupportCache;
 import io.interlock.oracle.Oracle;
 import io.interlock.oracle.TestCommand;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Tries every pair of a permit and a command on tiny networks with many unknown disconnectors, where one row of {@link
- * Exposure} is often the only one that finds the permit.
+ * Tries every pair of a permit and a command on tiny networks. An {@link ExposureOracle} separates two questions: whether
+ * the rows of {@link Exposure} cover each conflict, and whether the {@link ExposedRegions} find each exposed permit.
  */
 class ExposureRowsTest {
     private static final long SEED_COUNT = Long.getLong("exposureRows.seeds", 4_000);
-    private static final int NODE_COUNT = 6;
+
+    /** In these networks, a close brings the source that explains a live sensor behind an unknown or a traveling disconnector. */
+    private static final long[] RARE_SEEDS = {18_254, 25_648};
 
     @Test
-    void exposesEveryPermitThatACommandEndangers() {
-        assertThat(LongStream.range(0, SEED_COUNT)
-                        .parallel()
-                        .map(ExposureRowsTest::checkSeed)
-                        .sum())
-                .isGreaterThan(SEED_COUNT);
+    void coversEveryConflictAndNeedsEveryExposure() {
+        List<Exposure> soleExposures = streamSeeds()
+                .boxed()
+                .<Set<Exposure>>mapMulti((seed, results) ->
+                        forEachPair(seed, pair -> pair.checkConflicts().forEach(results)))
+                .filter(exposures -> exposures.size() == 1)
+                .flatMap(Set::stream)
+                .distinct()
+                .toList();
+        long groups = Arrays.stream(Category.Condition.values())
+                .mapToLong(ExposureTable::getGroups)
+                .reduce(0, (one, other) -> one | other);
+
+        assertThat(soleExposures)
+                .hasSameElementsAs(streamGroups(groups)
+                        .mapToObj(ExposureTable::getExposure)
+                        .toList());
+    }
+
+    @Test
+    void findsEveryExposedPermitWhereverASearchEnds() {
+        LongAdder exposedCount = new LongAdder();
+        streamSeeds().forEach(seed -> {
+            SplittableRandom random = new SplittableRandom(seed);
+            forEachPair(seed, pair -> exposedCount.add(pair.checkRegions(random)));
+        });
+
+        assertThat(exposedCount.sum()).isGreaterThan(SEED_COUNT);
     }
 
     /**
@@ -63,8 +93,9 @@ class ExposureRowsTest {
                             .addLine("L", "b", "c"),
                     reading);
 
-            assertThat(checkPair(scenario, TestCommand.closeDevice("P"), TestCommand.openDevice("X"), 0))
-                    .isPositive();
+            assertThat(new Pair(scenario, TestCommand.closeDevice("P"), TestCommand.openDevice("X"), 0)
+                            .checkConflicts())
+                    .isNotEmpty();
         }
     }
 
@@ -82,8 +113,8 @@ class ExposureRowsTest {
                         .addDisconnector("X", "b", "c", Position.OPEN),
                 Reading.STALE);
 
-        assertThat(checkPair(scenario, TestCommand.closeDevice("P"), TestCommand.closeDevice("X"), 0))
-                .isPositive();
+        assertThat(new Pair(scenario, TestCommand.closeDevice("P"), TestCommand.closeDevice("X"), 0).checkConflicts())
+                .isNotEmpty();
     }
 
     private static Scenario createFeeder(TestNetworkBuilder builder, Reading disconnectorReading) {
@@ -96,8 +127,117 @@ class ExposureRowsTest {
                 .addPermit(TestCommand.closeDevice("P"), Phase.DISPATCHED);
     }
 
-    /** Returns the number of endangered permits and obligations. */
-    private static long checkSeed(long seed) {
+    /** {@code permit} is dispatched in {@code scenario}. */
+    private record Pair(Scenario scenario, TestCommand permit, TestCommand command, long seed) {
+        /**
+         * Asserts that each conflict has an exposure, and returns those of each conflict. The rows for a
+         * close cover every gain of an obligation. Those for an open device cover the gains of a rule that the oracle counts.
+         */
+        Collection<Set<Exposure>> checkConflicts() {
+            Map<Object, Set<Exposure>> exposuresByConflict = new HashMap<>();
+            for (Obligation obligation : listGainedObligations()) {
+                Category category = obligation.category();
+                if (command.isClose() || isCountedByOracle(category.rule())) {
+                    Set<Exposure> exposures = exposuresByConflict.computeIfAbsent(
+                            command.isClose() ? category : category.rule(), unused -> new HashSet<>());
+                    streamGroups(obligation.groupMask() & ExposureTable.getGroups(getMovement(command)))
+                            .mapToObj(ExposureTable::getExposure)
+                            .filter(createOracle()::isExposed)
+                            .forEach(exposures::add);
+                }
+            }
+            assertThat(exposuresByConflict).as(this::toString).doesNotContainValue(Set.of());
+            return exposuresByConflict.values();
+        }
+
+        /** Returns the number of exposures of the permit, whether or not its rules have them. */
+        int checkRegions(SplittableRandom random) {
+            Prover prover = random.nextBoolean() ? createSearch() : claim -> List.of();
+            Traversal traversal = new Traversal(scenario.getModel(), new RandomStepCounter(random));
+            ExposedRegions regions =
+                    new ExposedRegions(getMovement(command), getFacts(), new ClaimChecker(prover, traversal));
+            SwitchMovement permitted = getMovement(permit);
+            Category category =
+                    new Category(ReasonCode.TAGGED, false, false, Phase.DISPATCHED, permitted.kind(), permit.isClose());
+            Obligation obligation = new Obligation(
+                    scenario.getState().getOutstanding(permitted.device()).getFirst(), permitted, category, 0);
+            ExposureOracle oracle = createOracle();
+            long[] groups =
+                    streamGroups(ExposureTable.getGroups(getMovement(command))).toArray();
+            int exposedCount = 0;
+            for (long group : groups) {
+                Exposure exposure = ExposureTable.getExposure(group);
+                if (oracle.isExposed(exposure)) {
+                    exposedCount++;
+                    IntList devices = new IntArrayList();
+                    boolean isListed = !regions.addDevices(exposure, devices) || devices.contains(permitted.device());
+                    boolean isExcluded =
+                            regions.excludesPermit(obligation, group | groups[random.nextInt(groups.length)], 128);
+                    assertThat(isListed && !isExcluded)
+                            .as(() -> exposure + ", isListed " + isListed + ", " + this)
+                            .isTrue();
+                }
+            }
+            return exposedCount;
+        }
+
+        private List<Obligation> listGainedObligations() {
+            ProofSearch search = createSearch();
+            Gain gain = new Gain(getMovement(command));
+            List<Obligation> obligations = new PermitIndex(
+                            scenario.getState(), RuleModes.DEFAULTS, new SweepingSupportCache(scenario.getState()))
+                    .listObligations(getMovement(permit).device(), ExposureTable.getGroups(gain.movement()));
+            obligations.removeIf(obligation -> {
+                Claim claim = obligation.createClaim(Claim.Kind.NO_CONFLICT, obligation.selectReadings(getFacts()));
+                return search.solveFormula(gain.deriveFormula(claim.formula()), claim.facts())
+                        instanceof Solution.Proof;
+            });
+            return obligations;
+        }
+
+        /** Holds have no mode, so a conflict by a hold hides those by other rules. */
+        private boolean isCountedByOracle(ReasonCode rule) {
+            return isBlockedWithOnly(rule) && (rule == ReasonCode.TAGGED || !isBlockedWithOnly(ReasonCode.TAGGED));
+        }
+
+        private boolean isBlockedWithOnly(ReasonCode lockedRule) {
+            ReasonCode.RULES.forEach(
+                    rule -> scenario.setMode(rule, rule == lockedRule ? RuleMode.LOCKED : RuleMode.DO_NOT_CHECK));
+            return !new Oracle(scenario.getOracleState())
+                    .findBlockingPermits(command)
+                    .isEmpty();
+        }
+
+        private ExposureOracle createOracle() {
+            return new ExposureOracle(getFacts(), getMovement(command), getMovement(permit));
+        }
+
+        private ProofSearch createSearch() {
+            return new ProofSearch(scenario.getState().getWorkspace(), 100_000);
+        }
+
+        private Facts getFacts() {
+            return new Facts(scenario.getState());
+        }
+
+        private SwitchMovement getMovement(TestCommand testCommand) {
+            return SwitchMovement.of(scenario.getModel(), Scenario.toCommand(testCommand, scenario.getModel()));
+        }
+    }
+
+    /** Returns a mask with one bit for each of {@code groups} that has an exposure. */
+    private static LongStream streamGroups(long groups) {
+        return LongStream.iterate(groups, mask -> mask != 0, mask -> mask & (mask - 1))
+                .map(Long::lowestOneBit)
+                .filter(group -> ExposureTable.getExposure(group) != null);
+    }
+
+    private static LongStream streamSeeds() {
+        return LongStream.concat(LongStream.range(0, SEED_COUNT), LongStream.of(RARE_SEEDS))
+                .parallel();
+    }
+
+    private static void forEachPair(long seed, Consumer<Pair> check) {
         Scenario scenario = createScenario(new SplittableRandom(seed));
         GridModel model = scenario.getModel();
         List<TestCommand> commands = IntStream.range(0, model.getSwitchCount())
@@ -105,86 +245,54 @@ class ExposureRowsTest {
                 .mapToObj(device -> new TestCommand(
                         model.getPoints().getId(device), scenario.getState().getReading(device) == Reading.OPEN, false))
                 .toList();
-        long count = 0;
         for (TestCommand permit : commands) {
             scenario.addPermit(permit, Phase.DISPATCHED);
-            for (TestCommand command : commands) {
-                count += command.equals(permit) ? 0 : checkPair(scenario, permit, command, seed);
-            }
+            commands.stream()
+                    .filter(command -> !command.equals(permit))
+                    .forEach(command -> check.accept(new Pair(scenario, permit, command, seed)));
             scenario.removePermit(permit);
         }
-        return count;
-    }
-
-    /** The rows for a close cover every gain. Those for an open device cover only the gains that the oracle counts. */
-    private static int checkPair(Scenario scenario, TestCommand permit, TestCommand command, long seed) {
-        GridModel model = scenario.getModel();
-        Facts facts = new Facts(scenario.getState());
-        SwitchMovement movement = SwitchMovement.of(model, Scenario.toCommand(command, model));
-        int device = model.getPoints().requireIndex(permit.device());
-        ProofSearch search = new ProofSearch(scenario.getState().getWorkspace(), 100_000);
-        ExposedRegions regions =
-                new ExposedRegions(movement, facts, new ClaimChecker(search, new Traversal(model, new WorkMeter())));
-        List<Obligation> obligations = new PermitIndex(
-                        scenario.getState(), scenario.getModes(), new SweepingSupportCache(scenario.getState()))
-                .listObligations(device, ExposureTable.getGroups(movement));
-        Predicate<Obligation> isExposed = obligation -> requireNonNull(
-                        command.isClose()
-                                ? Exposure.listForClose(obligation.category())
-                                : Exposure.listForOpen(obligation.category()))
-                .stream()
-                .anyMatch(exposure -> {
-                    IntList devices = new IntArrayList();
-                    return !regions.addDevices(exposure, devices) || devices.contains(device);
-                });
-        Supplier<String> description = () -> "seed " + seed + ": " + command + "\n" + scenario;
-        obligations.removeIf(obligation -> {
-            Claim claim = obligation.createClaim(Claim.Kind.NO_CONFLICT, obligation.selectReadings(facts));
-            return search.solveFormula(new Gain(movement).deriveFormula(claim.formula()), claim.facts())
-                    instanceof Solution.Proof;
-        });
-        if (command.isClose()) {
-            assertThat(obligations).as(description).allMatch(isExposed);
-            return obligations.size();
-        } else if (new Oracle(scenario.getOracleState())
-                .findBlockingPermits(command)
-                .isEmpty()) {
-            return 0;
-        }
-        assertThat(obligations).as(description).anyMatch(isExposed);
-        return 1;
     }
 
     private static Scenario createScenario(SplittableRandom random) {
         TestNetworkBuilder builder = new TestNetworkBuilder();
         Map<String, Reading> readings = new TreeMap<>();
-        for (int index = 0; index < NODE_COUNT; index++) {
-            String node = "n" + index;
-            // The first edge closes a loop in the tree of the others.
-            String other = "n" + (index == 0 ? 1 + random.nextInt(NODE_COUNT - 1) : random.nextInt(index));
-            Position position = random.nextInt(3) == 0 ? Position.CLOSED : Position.OPEN;
-            switch (random.nextInt(8)) {
+        int nodeCount = random.nextInt(3, 7);
+        int edgeCount = nodeCount + random.nextInt(2);
+        for (int index = 1; index <= edgeCount; index++) {
+            // The last edges close loops in the tree of the others.
+            int number = index < nodeCount ? index : random.nextInt(1, nodeCount);
+            String node = "n" + number;
+            String other = "n" + random.nextInt(number);
+            Position position = random.nextBoolean() ? Position.CLOSED : Position.OPEN;
+            switch (random.nextInt(index < nodeCount ? 8 : 16)) {
                 case 0 -> builder.addLine("L" + index, node, other);
                 case 1, 2, 3 -> builder.addBreaker("B" + index, node, other, position);
                 case 4, 5 -> builder.addDisconnector("Q" + index, node, other, position);
-                default -> {
+                case 6, 7 -> {
                     builder.addDisconnector("Q" + index, node, other, position);
                     readings.put("Q" + index, random.nextBoolean() ? Reading.STALE : Reading.INTERMEDIATE);
-                }
-            }
-            switch (random.nextInt(8)) {
-                case 0, 1 -> builder.addSource("G" + index, node);
-                case 2, 3 -> builder.addLoad("D" + index, node);
-                case 4 -> builder.addEarthingSwitch("E" + index, node, Position.CLOSED);
-                case 5 -> {
-                    builder.addSensor("V" + index, node);
-                    readings.put("V" + index, Reading.LIVE);
                 }
                 default -> {}
             }
         }
+        for (int index = 0; index < nodeCount; index++) {
+            String node = "n" + random.nextInt(nodeCount);
+            switch (random.nextInt(4)) {
+                case 0 -> builder.addSource("G" + index, node);
+                case 1 -> builder.addLoad("D" + index, node);
+                case 2 ->
+                    builder.addEarthingSwitch(
+                            "E" + index, node, random.nextInt(3) == 0 ? Position.OPEN : Position.CLOSED);
+                default -> {
+                    builder.addSensor("V" + index, node);
+                    readings.put("V" + index, Reading.LIVE);
+                }
+            }
+        }
         Scenario scenario = new Scenario(builder.buildDefinition());
         readings.forEach(scenario::setReading);
+        random.ints(random.nextInt(3), 0, nodeCount).forEach(number -> scenario.addHold("n" + number));
         return scenario;
     }
 }

@@ -43,7 +43,7 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
     enum Extent {
         /** It has a terminal of the permit. */
         TERMINAL(NONE),
-        /** Each side has a terminal of the permit. */
+        /** Each side has a terminal of the permit. If no features are lacking, each also has a supplied one. */
         BOTH_SIDES(NONE),
         /** It has a terminal of the permit, or else a traveling disconnector whose side without a source has one. */
         TRAVELING(TRAVELING_DISCONNECTOR),
@@ -83,13 +83,10 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
 
     /** Returns all ways in which a close can make a positive literal of the formula true, or null if they are not known. */
     static @Nullable List<Exposure> listForClose(Category category) {
-
         View view = category.rule() == ReasonCode.EARTH_NOT_ISOLATED ? ISOLATION : CONDUCTING;
         Exposure island = new Exposure(view, SOURCE, EARTH);
         Exposure earth = new Exposure(view, LIVE_SENSOR, EARTH);
         Exposure voltage = new Exposure(CONDUCTING, VOLTAGE, VOLTAGE);
-        Extent loaded = category.isAdjacent() ? Extent.BAY : Extent.TRAVELING;
-        int element = category.isAdjacent() ? UNKNOWN_DISCONNECTOR : TRAVELING_DISCONNECTOR;
         return switch (category.rule()) {
             case EARTH_BOUNDARY_LOAD -> List.of();
             // A side without a source has no edge to an external network.
@@ -106,13 +103,19 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
                 List.of(
                         new Exposure(CONDUCTING, category.isClose() ? VOLTAGE : SOURCE, VOLTAGE),
                         new Exposure(CONDUCTING, SOURCE | LOAD | BRANCH, BRANCH));
+            // A close that joins the disconnector to a permit's side without a source or load needs no row of its own.
+            // Either that side has no live sensor, and so lacks voltage; or the disconnector is closed on a source.
             case DISCONNECTOR_IN_TRAVEL ->
-                List.of(
-                        new Exposure(CONDUCTING, VOLTAGE, VOLTAGE | element, loaded),
-                        new Exposure(CONDUCTING, SOURCE, SOURCE, loaded),
-                        new Exposure(CONDUCTING, SOURCE | LOAD, element),
-                        new Exposure(CONDUCTING, INFEED, INFEED, loaded),
-                        new Exposure(WITHOUT_BREAKERS, NONE, element));
+                category.isAdjacent()
+                        ? List.of(
+                                new Exposure(CONDUCTING, VOLTAGE, VOLTAGE | UNKNOWN_DISCONNECTOR, Extent.BAY),
+                                new Exposure(CONDUCTING, SOURCE, SOURCE, Extent.BAY),
+                                new Exposure(CONDUCTING, INFEED, INFEED, Extent.BAY),
+                                new Exposure(WITHOUT_BREAKERS, NONE, UNKNOWN_DISCONNECTOR))
+                        : List.of(
+                                new Exposure(CONDUCTING, VOLTAGE, VOLTAGE | TRAVELING_DISCONNECTOR, Extent.TRAVELING),
+                                new Exposure(CONDUCTING, SOURCE, SOURCE, Extent.TRAVELING),
+                                new Exposure(CONDUCTING, INFEED, INFEED, Extent.TRAVELING));
             case TAGGED -> List.of(new Exposure(CONDUCTING, SOURCE, EARTH | HOLD));
             default -> null;
         };
