@@ -226,6 +226,34 @@ class KernelTest {
                 .isFalse();
     }
 
+    /**
+     * <pre>
+     * hold - a - P (permit to open) - b - U (unknown) - c - X (command) - d - earth
+     * </pre>
+     *
+     * The opening passes the hold because U may be open. Its dispatched permit is protected where U is closed.
+     */
+    @Test
+    void protectsAnOpeningInMoreWorldsThanItsOwnProofCovers() {
+        Scenario scenario = new Scenario(new TestNetworkBuilder()
+                        .addBreaker("P", "a", "b", Position.CLOSED)
+                        .addBreaker("U", "b", "c", Position.CLOSED)
+                        .addBreaker("X", "c", "d", Position.OPEN)
+                        .addEarthingSwitch("E", "d", Position.CLOSED)
+                        .buildDefinition())
+                .addHold("a")
+                .setReading("U", Reading.STALE);
+        assertThat(isAuthorized(scenario, TestCommand.closeDevice("X"), Map.of()))
+                .isTrue();
+        assertThat(isAuthorized(scenario, TestCommand.openDevice("P"), Map.of()))
+                .isTrue();
+
+        scenario.addPermit(TestCommand.openDevice("P"), Phase.DISPATCHED);
+
+        assertThat(isAuthorized(scenario, TestCommand.closeDevice("X"), Map.of()))
+                .isFalse();
+    }
+
     /** The dispatched Q relies on the bypass A or B. When one trips, its cached proof must not hide the other. */
     @ParameterizedTest
     @ValueSource(ints = {0, 8_191, 8_192, 20_000})
@@ -324,11 +352,11 @@ class KernelTest {
 
     private static boolean isAuthorized(
             TopologyState state, Command command, RuleModes modes, Map<ReasonCode, IntSet> waivers) {
-        return state.getKernel()
-                        .judgeCommand(
-                                new CommandRequest(command, null, waivers, modes),
-                                new ProofSearch(state.getWorkspace(), STEP_LIMIT))
-                        .authorization()
-                != null;
+        CommandRequest request = new CommandRequest(command, null, waivers, modes);
+        Judgment judgment = state.getKernel().judgeCommand(request, new ProofSearch(state.getWorkspace(), STEP_LIMIT));
+        if (judgment.authorization() != null) {
+            assertThat(judgment.authorization().getRequest()).isSameAs(request);
+        }
+        return judgment.authorization() != null;
     }
 }

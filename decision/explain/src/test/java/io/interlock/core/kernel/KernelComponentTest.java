@@ -12,11 +12,13 @@ import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
+import io.interlock.core.kernel.logic.Gain;
 import io.interlock.core.kernel.logic.Mode;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import io.interlock.core.kernel.logic.Traversal;
 import io.interlock.core.kernel.logic.Truth;
+import io.interlock.core.kernel.logic.View;
 import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Facts;
@@ -33,12 +35,14 @@ import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
 import io.interlock.core.model.SwitchKind;
 import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.core.prover.search.ProofSearch;
 import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.prover.topology.SweepingSupportCache;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +82,27 @@ class KernelComponentTest {
                                     && other.category().isAdjacent()
                                             == proven.category().isAdjacent()));
         }
+    }
+
+    @Test
+    void cachesTheSupportOfEachAuthorizedRuleForThatRuleAlone() {
+        scenario.setReading("Q", Reading.OPEN).setReading("E", Reading.OPEN);
+        SupportCache cache = new SweepingSupportCache(state);
+        Map<ReasonCode, Support> supports = new Kernel(state, cache, new WorkMeter())
+                .judgeCommand(
+                        new CommandRequest(close, null, Map.of(), scenario.getModes()),
+                        new ProofSearch(scenario.getState().getWorkspace(), 100_000))
+                .authorization()
+                .getSupports();
+        PermitIndex index = new PermitIndex(state, scenario.getModes(), cache);
+
+        assertThat(listObligations(close))
+                .filteredOn(obligation -> obligation.isProtected(scenario.getModes(), facts))
+                .filteredOn(
+                        obligation -> supports.get(obligation.category().rule()).agreesWith(facts))
+                .hasSizeGreaterThan(4)
+                .allSatisfy(obligation -> assertThat(index.findSupport(obligation, facts))
+                        .isSameAs(supports.get(obligation.category().rule())));
     }
 
     @Test
@@ -283,6 +308,94 @@ class KernelComponentTest {
         assertThat(ReasonCode.RULES)
                 .filteredOn(code -> Rules.getRule(code).namesDisconnectors())
                 .containsExactly(DISCONNECTOR_IN_TRAVEL, ReasonCode.BYPASS_REMOVAL);
+    }
+
+    @Test
+    void substitutesNoTagOfTheFirstNode() {
+        scenario.addPortableEarth(model.getNodes().getId(0));
+
+        assertThat(facts.withSubstitution(Facts.Substitution.UNKNOWN_POINTS_ACTIVE)
+                        .hasTagFeature(0, Feature.REPORTED_EARTH))
+                .isTrue();
+    }
+
+    @Test
+    void releasesALoadWithItsLastHold() {
+        Scenario held = new Scenario(new TestNetworkBuilder().addLoad("D", "a").buildDefinition()).addHold("a");
+        assertThat(new Facts(held.getState()).hasTagFeature(0, Feature.HELD_LOAD))
+                .isTrue();
+
+        held.getState().setHolds(0, List.of());
+
+        assertThat(new Facts(held.getState()).hasTagFeature(0, Feature.HELD_LOAD))
+                .isFalse();
+    }
+
+    @Test
+    void copiesAndListsRetainedReadingsOldestFirst() {
+        RetainedReading later = new RetainedReading(0, Reading.CLOSED, 9);
+        RetainedReading earlier = new RetainedReading(1, Reading.OPEN, 7);
+        List.of(later, earlier).forEach(state.getRetainedReadings()::addEntry);
+        TopologyState copy = scenario.getState().copy();
+
+        state.getRetainedReadings().recordReport(0, Reading.OPEN);
+
+        assertThat(copy.getRetainedReadings().listEntries(6)).containsExactly(earlier, later);
+        assertThat(copy.getRetainedReadings().listEntries(7)).containsExactly(later);
+    }
+
+    @Test
+    void derivesTheGainOfAUniversalQuantifierOnlyForAnOpenDevice() {
+        Formula all = Frame.CONDUCTING.forAll(0, Feature.HELD_LOAD, Feature.NONE, node -> Formula.of(false));
+
+        for (Action action : Action.values()) {
+            Gain gain = new Gain(SwitchMovement.of(model, new Command(device, action, false)));
+            assertThat(gain.deriveFormula(all).isConstant(false)).isEqualTo(action == Action.CLOSE);
+        }
+    }
+
+    @Test
+    void derivesNoGainOfARuleAboutSeveralWorlds() {
+        assertThat(ReasonCode.CHECKED_CODES)
+                .filteredOn(code -> !Rules.getRule(code).isDefinedOnOneWorld())
+                .containsExactlyInAnyOrder(
+                        ReasonCode.LOAD_INTERRUPTION,
+                        ReasonCode.NETWORK_SPLIT,
+                        ReasonCode.BYPASS_REMOVAL,
+                        ReasonCode.UNDEFINED_AREA);
+    }
+
+    /** Equal literals share a refutation, and hash codes hide most wrong comparisons. */
+    @Test
+    void distinguishesLiteralsThatDifferInOneComponent() {
+        List<Formula> literals = createDistinctLiterals();
+        List<Formula> copies = createDistinctLiterals();
+
+        for (int index = 0; index < literals.size(); index++) {
+            assertThat(List.of(copies.indexOf(literals.get(index)), copies.lastIndexOf(literals.get(index))))
+                    .containsOnly(index);
+        }
+    }
+
+    private static List<Formula> createDistinctLiterals() {
+        Frame open = Frame.CONDUCTING.withPosition(0, false);
+        Stream<Frame> frames = Stream.of(
+                open,
+                Frame.CONDUCTING,
+                Frame.CONDUCTING.withPosition(0, true),
+                Frame.CONDUCTING.withPosition(1, false),
+                open.withPosition(1, false),
+                open.withMode(Mode.CERTAIN),
+                open.withView(View.ISOLATION));
+        return frames.flatMap(frame -> Stream.of(
+                        frame.connects(0, 1),
+                        frame.connects(0, 2),
+                        frame.connects(1, 2),
+                        frame.reaches(0, Feature.SOURCE),
+                        frame.reaches(0, Feature.LOAD),
+                        frame.reachesExcept(0, Feature.LOAD, IntSet.of(1))))
+                .flatMap(literal -> Stream.of(literal, Formula.not(literal)))
+                .toList();
     }
 
     private Truth selectValue(Step.Selection selection, Mode mode) {
