@@ -140,10 +140,8 @@ class ExposureRowsTest {
                 if (command.isClose() || isCountedByOracle(category.rule())) {
                     Set<Exposure> exposures = exposuresByConflict.computeIfAbsent(
                             command.isClose() ? category : category.rule(), unused -> new HashSet<>());
-                    streamGroups(obligation.groupMask() & ExposureTable.getGroups(getMovement(command)))
-                            .mapToObj(ExposureTable::getExposure)
-                            .filter(createOracle()::isExposed)
-                            .forEach(exposures::add);
+                    (command.isClose() ? Exposure.listForClose(category) : Exposure.listForOpen(category))
+                            .stream().filter(createOracle()::isExposed).forEach(exposures::add);
                 }
             }
             assertThat(exposuresByConflict).as(this::toString).doesNotContainValue(Set.of());

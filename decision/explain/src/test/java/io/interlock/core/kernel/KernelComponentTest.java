@@ -172,6 +172,17 @@ class KernelComponentTest {
     }
 
     @Test
+    void listsEachCategoryOnceExceptIssuedOnesOnCurrentReadings() {
+        int formulaCount = (ReasonCode.CHECKED_CODES.size() + 1) * SwitchKind.values().length * Action.values().length;
+
+        assertThat(Category.listAll())
+                .doesNotHaveDuplicates()
+                .hasSize(formulaCount * (2 * Phase.values().length - 1))
+                .allMatch(category -> category.isRetained() || category.phase() != Phase.ISSUED)
+                .allMatch(category -> !category.isAdjacent() || category.rule() == DISCONNECTOR_IN_TRAVEL);
+    }
+
+    @Test
     void alwaysProtectsTheIsolationOfAnEarthingFromACloseCommand() {
         Category category = new Category(
                 ReasonCode.EARTH_NOT_ISOLATED, false, true, Phase.ISSUED, SwitchKind.EARTHING_SWITCH, true);
