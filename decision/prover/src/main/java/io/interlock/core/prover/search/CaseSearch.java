@@ -95,10 +95,11 @@ final class CaseSearch {
         }
         switch (solveLiterals(tree.listRequiredLiterals(), depth)) {
             case ConjunctionSolver.Satisfied(IntList activePoints) -> {
-                Node violated = tree.findViolatedNode(worldsByActivePoints.computeIfAbsent(
-                        new IntOpenHashSet(activePoints), unused -> bounds.restrictToWorld(activePoints)));
+                Bounds world = worldsByActivePoints.computeIfAbsent(
+                        new IntOpenHashSet(activePoints), unused -> bounds.restrictToWorld(activePoints));
+                Node violated = tree.findViolatedNode(world);
                 if (violated == null) {
-                    witness = tree.createWitness(activePoints);
+                    witness = tree.createWitness(activePoints, world);
                     return null;
                 }
                 // A violated literal is one that a newly expanded part requires.

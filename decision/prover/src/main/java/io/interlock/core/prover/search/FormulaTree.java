@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class FormulaTree {
     private static final Node[] NO_NODES = {};
 
+    /** A witness skips an undecided operand that needs a longer search, if a later one is true. */
+    private static final int WITNESS_VISIT_LIMIT = 64;
+
     private final Bounds bounds;
     private final Budget budget;
     private final Node root;
@@ -53,10 +56,9 @@ final class FormulaTree {
     static Solution.@Nullable Witness evaluateWorld(
             Formula formula, Bounds bounds, IntList activePoints, Budget budget) {
         FormulaTree tree = new FormulaTree(formula, bounds, budget);
+        Bounds world = bounds.restrictToWorld(activePoints);
         try {
-            return tree.findViolatedNode(bounds.restrictToWorld(activePoints)) == null
-                    ? tree.createWitness(activePoints)
-                    : null;
+            return tree.findViolatedNode(world) == null ? tree.createWitness(activePoints, world) : null;
         } catch (Budget.ExhaustedException e) {
             return null;
         }
@@ -148,15 +150,15 @@ final class FormulaTree {
         Node node = root;
         while (!(node.formula instanceof Literal) && (node.isAll || node.selectedOperand != null)) {
             node.isExpansionEnabled = true;
-            node = node.findOperand(Truth.FALSE);
+            node = node.findFalseOperand();
         }
         return node;
     }
 
     /** Describes the world for which {@link #findViolatedNode} has just returned null. */
-    Solution.Witness createWitness(IntList activePoints) {
+    Solution.Witness createWitness(IntList activePoints, Bounds world) {
         Solution.Witness witness = new Solution.Witness(activePoints, new ArrayList<>(), new IntArrayList());
-        root.extendWitness(witness);
+        root.extendWitness(witness, world);
         return witness;
     }
 
@@ -320,29 +322,38 @@ final class FormulaTree {
             }
         }
 
-        private Node findOperand(Truth expected) {
+        /** Which operand was decided first depends on the searches of earlier rules, so this completes those before it. */
+        private Node findTrueOperand(Bounds world) {
             int index = 0;
-            while (caseOperands[index].value != expected) {
+            while (caseOperands[index].evaluateWithin(world, WITNESS_VISIT_LIMIT) != Truth.TRUE) {
                 index++;
             }
             return caseOperands[index];
         }
 
-        private void extendWitness(Solution.Witness witness) {
+        private Node findFalseOperand() {
+            int index = 0;
+            while (caseOperands[index].value != Truth.FALSE) {
+                index++;
+            }
+            return caseOperands[index];
+        }
+
+        private void extendWitness(Solution.Witness witness, Bounds world) {
             if (formula instanceof Literal literal) {
                 witness.literals().add(literal);
             } else if (isAll) {
                 for (Node operand : getOperands()) {
                     if (!operand.isRedundant()) {
-                        operand.extendWitness(witness);
+                        operand.extendWitness(witness, world);
                     }
                 }
             } else {
-                Node operand = findOperand(Truth.TRUE);
+                Node operand = findTrueOperand(world);
                 if (attempt != null) {
                     witness.elements().add(attempt.elements.getInt(operand.getIndex()));
                 }
-                operand.extendWitness(witness);
+                operand.extendWitness(witness, world);
             }
         }
 

@@ -98,7 +98,8 @@ final class PathRouter {
     private PathFinder.Result findPathAvoiding(SearchCache cache, Atom atom, Barrier barrier) {
         WorldSet worlds = cache.worlds;
         if (barrier.equals(Barrier.NONE)) {
-            return budget.findPath(cache, atom, Truth.UNCERTAIN, Long.MAX_VALUE);
+            // The order of a shared search depends on the rules that had a cached proof, and the world must not.
+            return budget.findPath(new SearchCache(worlds, cache.workspace), atom, Truth.UNCERTAIN, Long.MAX_VALUE);
         }
         if (barrier.nodes().contains(atom.start())) {
             return new PathFinder.Result(PathFinder.Outcome.START_EXHAUSTED);
