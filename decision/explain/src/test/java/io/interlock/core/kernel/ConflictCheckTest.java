@@ -7,6 +7,7 @@ import static io.interlock.oracle.TestCommand.openDevice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.core.api.Reading;
+import io.interlock.core.api.ReasonCode;
 import io.interlock.core.api.RuleModes;
 import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.Category.Condition;
@@ -81,25 +82,11 @@ class ConflictCheckTest {
                 .isGreaterThan(10 * SEED_COUNT);
     }
 
-    /**
-     * <pre>
-     * G - a -+- B (command) -+- b - load
-     *        +- Q1 (permit) -+
-     *        +- Q2 (permit) -+
-     * </pre>
-     */
     @ParameterizedTest
     @CsvSource({"ISSUED, 2", "DISPATCHED, 1"})
     void endsEarlyOnlyAtAConflictThatRefusesTheCommand(Phase phase, int expectedCount) {
-        Scenario scenario = new Scenario(new TestNetworkBuilder()
-                        .addSource("G", "a")
-                        .addBreaker("B", "a", "b", Position.CLOSED)
-                        .addDisconnector("Q1", "a", "b", Position.CLOSED)
-                        .addDisconnector("Q2", "a", "b", Position.CLOSED)
-                        .addLoad("load", "b")
-                        .buildDefinition())
-                .addPermit(openDevice("Q1"), phase)
-                .addPermit(openDevice("Q2"), phase);
+        Scenario scenario =
+                createBypassedDisconnectors().addPermit(openDevice("Q1"), phase).addPermit(openDevice("Q2"), phase);
         ProofSearch search = new ProofSearch(scenario.getState().getWorkspace(), STEP_LIMIT);
 
         assertThat(listConflicts(scenario, "B", search)).hasSize(expectedCount);
@@ -138,6 +125,81 @@ class ConflictCheckTest {
         assertThat(new ExposedRegions(command, new Facts(scenario.getState()), checker).addDevices(zone, devices))
                 .isTrue();
         assertThat(devices.toIntArray()).hasSize(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Q1, Q2", "Q2, Q1"})
+    void refusesAnOpeningForThePermitWithTheLongestWait(String earlierDevice, String laterDevice) {
+        Scenario scenario = createBypassedDisconnectors()
+                .addPermit(openDevice(earlierDevice), Phase.DISPATCHED)
+                .addPermit(openDevice(laterDevice), Phase.DISPATCHED);
+
+        assertThat(listConflicts(
+                        scenario, "B", new ProofSearch(scenario.getState().getWorkspace(), STEP_LIMIT)))
+                .map(claim -> claim.permit().permitId())
+                .containsExactly("P-" + laterDevice);
+    }
+
+    /** Only an opening is exempt from holds while its position is unknown. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true"})
+    void protectsASilentDisconnectorFromViolatingAHold(boolean isBreaker, boolean expectsConflict) {
+        Scenario scenario = createHeldSection(isBreaker)
+                .setReading("P", Reading.STALE)
+                .addPermit(openDevice("P"), Phase.DISPATCHED);
+
+        assertThat(listHoldConflictIds(scenario).contains("P-P")).isEqualTo(expectsConflict);
+    }
+
+    @Test
+    void protectsEachPermitOfOneDevice() {
+        Scenario scenario = createHeldSection(true).addPermit(openDevice("P"), Phase.DISPATCHED);
+        Command opening = Scenario.toCommand(openDevice("P"), scenario.getModel());
+        scenario.getState()
+                .putOutstanding(new OutstandingCommand(
+                        "A", "bob", opening, Phase.DISPATCHED, scenario.getVersion(), scenario.getVersion()));
+
+        assertThat(listHoldConflictIds(scenario)).containsExactly("A", "P-P");
+        assertThat(scenario.getState().getOutstanding(opening.device()))
+                .map(OutstandingCommand::permitId)
+                .isSorted();
+    }
+
+    /**
+     * <pre>
+     * G - a -+- B (command) -+- b - load
+     *        +- Q1 (permit) -+
+     *        +- Q2 (permit) -+
+     * </pre>
+     */
+    private static Scenario createBypassedDisconnectors() {
+        return new Scenario(new TestNetworkBuilder()
+                .addSource("G", "a")
+                .addBreaker("B", "a", "b", Position.CLOSED)
+                .addDisconnector("Q1", "a", "b", Position.CLOSED)
+                .addDisconnector("Q2", "a", "b", Position.CLOSED)
+                .addLoad("load", "b")
+                .buildDefinition());
+    }
+
+    /** G - g - X (command) - held - P (permit to open) - e - earth. */
+    private static Scenario createHeldSection(boolean isBreaker) {
+        TestNetworkBuilder builder = new TestNetworkBuilder()
+                .addSource("G", "g")
+                .addDisconnector("X", "g", "held", Position.CLOSED)
+                .addEarthingSwitch("E", "e", Position.CLOSED);
+        builder = isBreaker
+                ? builder.addBreaker("P", "held", "e", Position.CLOSED)
+                : builder.addDisconnector("P", "held", "e", Position.CLOSED);
+        return new Scenario(builder.buildDefinition()).addHold("held");
+    }
+
+    private static List<String> listHoldConflictIds(Scenario scenario) {
+        Prover prover = new ExhaustiveProver(new ProofSearch(scenario.getState().getWorkspace(), STEP_LIMIT));
+        return listConflicts(scenario, "X", prover).stream()
+                .filter(claim -> claim.rule() == ReasonCode.TAGGED)
+                .map(claim -> claim.permit().permitId())
+                .toList();
     }
 
     private static List<Claim> listConflicts(Scenario scenario, String openedDevice, Prover prover) {

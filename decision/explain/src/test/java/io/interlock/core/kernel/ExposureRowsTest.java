@@ -117,6 +117,51 @@ class ExposureRowsTest {
                 .isNotEmpty();
     }
 
+    /**
+     * <pre>
+     * G - g - X (command) - a - P (permit to open) - b - line
+     *                  live sensor              live sensor
+     * </pre>
+     */
+    @Test
+    void exposesADisconnectorWhoseLiveSensorsASourceExplains() {
+        Scenario scenario = new Scenario(new TestNetworkBuilder()
+                        .addSource("G", "g")
+                        .addBreaker("X", "g", "a", Position.OPEN)
+                        .addDisconnector("P", "a", "b", Position.CLOSED)
+                        .addLine("L", "b", "c")
+                        .addSensor("VA", "a")
+                        .addSensor("VB", "b")
+                        .buildDefinition())
+                .setReading("VA", Reading.LIVE)
+                .setReading("VB", Reading.LIVE)
+                .addPermit(TestCommand.openDevice("P"), Phase.DISPATCHED);
+
+        assertThat(new Pair(scenario, TestCommand.openDevice("P"), TestCommand.closeDevice("X"), 0).checkConflicts())
+                .isNotEmpty();
+    }
+
+    /**
+     * <pre>
+     * G - a - U (in travel) - b - B (closed) - c -+- P (permit) - d - load
+     *                                             +- X (command) - e - load, live sensor
+     * </pre>
+     */
+    @Test
+    void exposesACloseWhoseSideLosesItsLastLoad() {
+        Scenario scenario = createFeeder(
+                        new TestNetworkBuilder()
+                                .addBreaker("B", "b", "c", Position.CLOSED)
+                                .addBreaker("X", "c", "e", Position.CLOSED)
+                                .addLoad("other", "e")
+                                .addSensor("V", "e"),
+                        Reading.INTERMEDIATE)
+                .setReading("V", Reading.LIVE);
+
+        assertThat(new Pair(scenario, TestCommand.closeDevice("P"), TestCommand.openDevice("X"), 0).checkConflicts())
+                .isNotEmpty();
+    }
+
     private static Scenario createFeeder(TestNetworkBuilder builder, Reading disconnectorReading) {
         builder.addSource("G", "a")
                 .addDisconnector("U", "a", "b", Position.CLOSED)

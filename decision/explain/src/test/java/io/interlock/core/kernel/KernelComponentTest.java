@@ -10,6 +10,7 @@ import io.interlock.core.explain.oracle.Scenario;
 import io.interlock.core.kernel.Category.Condition;
 import io.interlock.core.kernel.logic.Atom;
 import io.interlock.core.kernel.logic.Barrier;
+import io.interlock.core.kernel.logic.Domain;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.Frame;
 import io.interlock.core.kernel.logic.Gain;
@@ -40,6 +41,7 @@ import io.interlock.core.prover.search.WorkMeter;
 import io.interlock.core.prover.topology.SweepingSupportCache;
 import io.interlock.core.prover.topology.TopologyState;
 import io.interlock.oracle.TestCommand;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
@@ -268,6 +270,10 @@ class KernelComponentTest {
         assertThat(facts.streamTravelingDevices()).containsExactly(device);
         assertThat(Status.isSilent(facts.getStatus(device))).isFalse();
         assertThat(Status.isSilent(Status.UNKNOWN)).isTrue();
+
+        scenario.setReading("Q", Reading.OPEN);
+
+        assertThat(facts.streamTravelingDevices()).isEmpty();
     }
 
     @Test
@@ -336,6 +342,11 @@ class KernelComponentTest {
         assertThat(new Facts(held.getState()).hasTagFeature(0, Feature.HELD_LOAD))
                 .isTrue();
 
+        assertThat(new Domain(Frame.CONDUCTING, 0, Feature.HELD_LOAD, Feature.NONE)
+                        .listElementsAt(IntList.of(0), new Facts(held.getState()))
+                        .toIntArray())
+                .containsExactly(0);
+
         held.getState().setHolds(0, List.of());
 
         assertThat(new Facts(held.getState()).hasTagFeature(0, Feature.HELD_LOAD))
@@ -344,12 +355,15 @@ class KernelComponentTest {
 
     @Test
     void copiesAndListsRetainedReadingsOldestFirst() {
+        TestNetworkBuilder builder = new TestNetworkBuilder();
+        IntStream.range(0, 200).forEach(index -> builder.addBreaker("B" + index, "a", "b", Position.CLOSED));
+        TopologyState original = new TopologyState(builder.buildModel());
         RetainedReading later = new RetainedReading(0, Reading.CLOSED, 9);
-        RetainedReading earlier = new RetainedReading(1, Reading.OPEN, 7);
-        List.of(later, earlier).forEach(state.getRetainedReadings()::addEntry);
-        TopologyState copy = scenario.getState().copy();
+        RetainedReading earlier = new RetainedReading(199, Reading.OPEN, 7);
+        List.of(later, earlier).forEach(original.getRetainedReadings()::addEntry);
+        TopologyState copy = original.copy();
 
-        state.getRetainedReadings().recordReport(0, Reading.OPEN);
+        original.getRetainedReadings().recordReport(0, Reading.OPEN);
 
         assertThat(copy.getRetainedReadings().listEntries(6)).containsExactly(earlier, later);
         assertThat(copy.getRetainedReadings().listEntries(7)).containsExactly(later);
