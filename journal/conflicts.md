@@ -220,3 +220,17 @@ At c7aa5ee6, no further verdict differed. More refusals can be overridden there,
 Small networks never exceed the limits of regions, supports, the change log or recolored components. With those limits lowered to between 1 and 8, the
 oracle's comparisons passed on 6,000 new seeds. On 6,000 new seeds with the real limits, a rebuilt state named another violating world in three refusals
 (four on 9087580a). In two, that changed `dependsOnUnknown` of a locked rule, which no override reads.
+
+### A refusal that depended on earlier requests
+
+That happened in 7 of 12,000 networks, and in none of those without the `ProofCache`. The rules of one command share their searches, and a rule with a cached
+proof skips its own. A later rule then found another violating world, in two ways:
+
+| Cause | Fix | Differing networks | Mean steps |
+| --- | --- | --- | --- |
+| A path was taken from a shared search, whose order depends on who began it | `PathRouter` starts its own | 3 of 40,000 | +0.2%; tenfold +0.8% |
+| A witness named the true operand that was decided first | `FormulaTree` first completes those before it, within 64 visits | see below | +0.1% |
+
+Without the limit of 64 visits, none of 60,000 new networks differed, for +0.2%; but such a search can flood the grid. So in a large grid, the
+text can still depend on earlier requests, as it does through cached large worlds and a worker's hints. The blackout's worst request takes 2.2% more steps.
+We had first suspected the choice of unit disjunctions, which changed none of the failures.

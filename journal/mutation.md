@@ -1,6 +1,7 @@
 # Mutation testing of the kernel
 
 `scripts/mutation-test` runs PIT 1.25.9 with its default mutators on `decision/kernel`. It omits the slow oracle tests and those of other modules.
+[The last section](#the-runs-for-310) explains the survivors of the present kernel.
 
 | Full run | Mutants | Detected | Survived | No coverage | Time on a shared machine |
 | --- | --- | --- | --- | --- | --- |
@@ -61,3 +62,73 @@ A PIT run on the redesigned conflict check had no result after 15 minutes. So we
 The first 1,000 seeds of `ExposureTest` detected only 18. Its 1,500 seeds detect one more, and `ExposureRowsTest`, which tries all pairs of switches on tiny
 networks, nine. Four remain. Three are for a close that joins an unknown or traveling disconnector to a permit, and other rows probably include them. The fourth is an
 open device that leaves a side without a source or load. `ConflictCheckTest` has a case for the early end of `findConflicts`; no PIT run has confirmed it.
+
+### The four remaining rows
+
+The regions are larger than the exposures, so one row's region often hid the lack of another. `ExposureOracle` now evaluates the definition of
+an exposure in every world, and `ExposureRowsTest` asks two separate questions: whether each conflict has an exposure, and whether the regions find
+each exposed permit. In 100,000 tiny networks, every conflict had an exposure, and 29 of the 32 were the only one of some conflict. The test
+requires that of every row, so it detects any emptied row, and any needless one. The other three are deleted, which saves 0.2% of the steps:
+
+| Row for a close that joins a disconnector to a permit | Why it is needless |
+| --- | --- |
+| The permit's side has no source or load (unknown, and traveling) | Without a live sensor that side lacks voltage. With one, the formula needs the disconnector closed on a source. Both have a row |
+| No breaker lies between them (traveling) | Only the formula for an unknown disconnector has a path in that view |
+
+## The runs for 3.1.0
+
+| Attempt | Result |
+| --- | --- |
+| 1,200 networks in `KernelTest`, units of 4 mutants, 48 cores | A ninth of the units in 5 minutes; stopped. Each survivor ran minutes of tests |
+| 54 networks, units of 8, PIT's default timeout | Five of six shards ended in 9 minutes. 48 mutants counted as detected by a timeout, even changed hash codes |
+| One JVM for each mutant, so that static tables are mutated too | A minute a mutant, and useless: PIT runs the tests once before it installs a mutant |
+| Units of 16, a timeout of 20 s plus three times the test's duration | 11 minutes on four machines of 8 cores: 1,312 of 1,440 detected, 5 of them by an endless loop |
+
+Earlier runs used the default timeout, so they probably overstate the detected mutants. PIT cannot judge code that runs only in a static
+initializer; tests call `Category.listAll` and the lists of `Exposure` directly, and `ModeTest` checks the table of requirements.
+
+### Survivors that could hide a violation or a conflict
+
+| Test | Mutations |
+| --- | --- |
+| `ExposureRowsTest`, whose `RandomStepCounter` ends searches anywhere | An unbounded region counts as complete; a side is skipped as symmetric or repeated; the rows for a charging disconnector that opens, for a traveling one, and for holds |
+| `ConflictCheckTest` | Two permits of one device count as one; a silent disconnector is exempt from holds; the longest wait is not the first conflict |
+| `KernelTest` | An opening's own supports prove its obligations |
+| `KernelComponentTest` | A support is filed under another rule; a substitution changes the tags of node 0; a load stays held; retained readings are lost in a copy or a list; the gain of a universal quantifier; `BYPASS_REMOVAL` as a rule on one world |
+
+None of these tests found a defect in the unmutated kernel.
+
+### Survivors that cannot
+
+| Where | Mutation | Why no permit widens |
+| --- | --- | --- |
+| `Atom`, `Formula`, `Frame` | Hash codes | `equals` decides |
+| `Category`, `ProvenFormula`, keys in `PermitIndex` and `ExposedRegions` | A flag of a number is inverted or subtracted | The numbers stay distinct |
+| `ConflictCheck` | The order of near permits; the deferral of a condition | Each question is asked until one refuses |
+| `ConflictCheck`, `ClaimChecker`, `ExposedRegions`, `Exposure.defineSides`, `Obligation`, `Domain` | A lemma or a separation fails; a condition counts; a region is unbounded or has another limit; more groups, obligations or elements | More proofs are required |
+| `PermitIndex`, `Kernel`, `Support` | Supports are stored, renewed, evicted or filed more or less often | A permit without a watched support is listed as unproven |
+| `Traversal` | The order of a search; when its numbers are cleared; an edge is read twice | The region is the same |
+| `Facts`, `WorldSet`, `NetworkState` | A shortcut is skipped; a list is longer or null; more changes are replayed | The result is equal, or a cut is rejected |
+| `ProofChecker`, `Prover` | Depth or steps are miscounted; fewer required literals; a retry; a longer list of conflicts | They limit work, or reject a proof |
+| `Kernel.isIndependentOfUnknowns`, `hasAssumptions`, `Condition.NEVER` as null | Return values | Only texts, the prover or a static table read them |
+
+### The size of the kernel
+
+Work limits and the storage of supports moved to the prover, which took the kernel from 2,928 to 2,877 lines with the same work. The kernel now
+checks the model, command and formula of each cached entry. No survivor was dead code: nearly all lie in shortcuts that must be trusted, because they skip
+a proof. We removed each alone, and summed the mean steps of the eight traces of 3.0.0:
+
+| Removed | Steps | Note |
+| --- | --- | --- |
+| Renewal of supports | +46% | |
+| The kernel's search prefers a neighbor toward a source | +13% | The worst restoration request takes 13 times as many |
+| An indexed group without an unproven obligation needs no region | +10% | |
+| A permit's own supports prove its obligations | +9% | |
+| The search of the far side | +9% | |
+| The search between a permit and the command | +7% | |
+| Needless reads are discarded; the deferred state rules; held loads as a barrier | +1 to 2% each | Up to 9% in one trace |
+| One certain path to a source; symmetric sides; a support that reads no live sensor | +0.1 to 0.3% each | About 9 lines in all |
+| The first short search of a side, or of a separation; `mayCount` | -0.2 to -0.4% each | About 14 lines. Each raises some trace's mean or maximum, so they stay |
+
+The order of conflicts and the queue of renewals need no trust, but by our estimate their interfaces would be half as long as they are. The limit of 2,650
+lines therefore needs a slower kernel, or fewer kinds of proof steps, which logged proofs use.
