@@ -258,7 +258,7 @@ public final class Replica implements LogListener {
         Sequencer leader = new Sequencer(context, workers, clock, incarnation);
         sequencer = leader;
         gateways.followSequencer(leader);
-        gridScans = ScanScheduler.start(context, leader);
+        gridScans = ScanScheduler.start(context, workers, leader);
         memberChecks = MemberMonitor.start(context, leader, peerLevels);
         receiver.startExecuting(
                 clock.hasJumped() ? OptionalLong.empty() : OptionalLong.of(state.term()),

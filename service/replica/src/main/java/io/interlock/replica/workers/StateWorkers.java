@@ -109,8 +109,17 @@ public final class StateWorkers {
      * lack that state. Then calls {@code onEnd} on any thread.
      */
     public synchronized void submitTask(Consumer<InterlockState> task, Runnable onEnd) {
+        runTask(Collections.min(workers, AVAILABILITY_ORDER), task, onEnd);
+    }
+
+    /** As {@link #submitTask}, on the worker that searches need least often. */
+    public synchronized void submitBackgroundTask(Consumer<InterlockState> task, Runnable onEnd) {
+        runTask(workers.getLast(), task, onEnd);
+    }
+
+    private void runTask(StateWorker worker, Consumer<InterlockState> task, Runnable onEnd) {
         if (hasState()) {
-            Collections.min(workers, AVAILABILITY_ORDER).runTask(task, onEnd);
+            worker.runTask(task, onEnd);
         } else {
             onEnd.run();
         }
