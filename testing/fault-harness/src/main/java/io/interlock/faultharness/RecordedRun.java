@@ -12,6 +12,7 @@ import io.interlock.faultharness.injection.FaultContext;
 import io.interlock.faultharness.injection.FaultSchedule;
 import io.interlock.faultharness.recording.JsonFiles;
 import io.interlock.faultharness.recording.RecordDirectory;
+import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.Recorder;
 import io.interlock.faultharness.recording.Timing;
 import io.interlock.faultharness.workload.AdversarialWorkload;
@@ -49,6 +50,9 @@ record RecordedRun(
             if (!Timing.waitUntil(FaultContext.READY_TIMEOUT, client::isClusterHealthy)) {
                 throw new IllegalStateException(
                         "the cluster of " + clusterFile + " did not become ready with all stations fresh");
+            }
+            if (localCluster == null) {
+                recorder.addObservation(new RecordedObservation.ExternalCluster(clusterFile.toString()));
             }
             client.downloadFile(client.listReplicas().getFirst(), "/v1/model", directory.getModelFile());
             ObjectNode model = JsonFiles.readObject(directory.getModelFile());

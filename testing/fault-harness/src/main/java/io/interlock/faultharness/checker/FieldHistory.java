@@ -31,6 +31,7 @@ final class FieldHistory {
     static final long MAX_REPORT_DELAY_NS = TimeUnit.SECONDS.toNanos(5) + MAX_READING_AGE_NS;
 
     private static final long MAX_HIDDEN_TRAVEL_NS = TimeUnit.SECONDS.toNanos(15);
+    private static final long REPLY_CACHE_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
     /**
      * One run of a drive. {@code endNs} equals {@code startNs} if it did not finish.
@@ -51,6 +52,12 @@ final class FieldHistory {
     private final Map<String, Long> endTimesNs = new HashMap<>();
     private final Set<String> hiddenTravelStations;
     private final Set<String> cachingStations;
+    private final Set<String> cachedReplyStations;
+    private final Set<String> batchedReplyStations;
+
+    /** For each station, maps the arrival time of a poll to the time of its reply. */
+    private final Map<String, NavigableMap<Long, Long>> replyTimesByStation = new HashMap<>();
+
     private final Set<String> slowInterrogationStations;
     private final Set<String> singleFrameStations = new HashSet<>();
     private final Set<String> startingDevices = new HashSet<>();
@@ -64,6 +71,8 @@ final class FieldHistory {
         this.proofs = proofs;
         hiddenTravelStations = readStations(directory, Set.of("HIDDEN_TRAVEL"));
         cachingStations = readStations(directory, Set.of("STATION_WIDE_CACHE"));
+        cachedReplyStations = readStations(directory, Set.of("CACHED_REPLIES"));
+        batchedReplyStations = readStations(directory, Set.of("BATCHED_REPLIES"));
         singleFrameStations.addAll(readStations(directory, Set.of("OPERATE_ON_SELECT")));
         singleFrameStations.addAll(readStations(directory, Set.of("DIRECT_EXECUTE")));
         slowInterrogationStations = readStations(directory, Set.of("SLOW_LINK", "UNLISTED_POINTS"));
@@ -116,7 +125,9 @@ final class FieldHistory {
             }
             case "echo" -> {
                 String station = event.path("station").asText();
-                proofs.addEcho(station, timeNs - event.path("probeAgeNs").asLong(), timeNs);
+                long pollNs = timeNs - event.path("probeAgeNs").asLong();
+                proofs.addEcho(station, pollNs, timeNs);
+                getReplyTimesNs(station).put(pollNs, timeNs);
                 if (event.path("probeId").asLong() == 1) {
                     firstPollTimesByStation
                             .computeIfAbsent(station, key -> new ArrayList<>())
@@ -213,8 +224,32 @@ final class FieldHistory {
                 .isEmpty();
     }
 
+    /** Returns whether the replies of its station may have kept {@code point} unknown from {@code startNs} to {@code endNs}. */
+    boolean mayHaveStayedUnknown(Grid.Point point, long startNs, long endNs) {
+        boolean hasDelayedReplies =
+                cachedReplyStations.contains(point.station()) || batchedReplyStations.contains(point.station());
+        return (mayBeContradicted(point, startNs) && mayBeContradicted(point, endNs))
+                || (hasDelayedReplies && !hasConfirmedValue(point, startNs, endNs - MAX_READING_AGE_NS));
+    }
+
+    /**
+     * Returns whether a reply up to {@code endNs} confirmed a known value that {@code point} had at {@code startNs} or later.
+     * The value must have lasted from the poll to the reply, and for the lifetime of a cached reply.
+     */
+    private boolean hasConfirmedValue(Grid.Point point, long startNs, long endNs) {
+        long cacheLifetimeNs = cachedReplyStations.contains(point.station()) ? REPLY_CACHE_LIFETIME_NS : 0;
+        return getReplyTimesNs(point.station()).tailMap(startNs - MAX_READING_AGE_NS).entrySet().stream()
+                .takeWhile(poll -> poll.getValue() <= endNs)
+                .flatMap(poll -> findConstantReport(
+                        point,
+                        Math.min(poll.getKey(), poll.getValue() - cacheLifetimeNs),
+                        Math.max(startNs, poll.getValue()))
+                        .stream())
+                .anyMatch(value -> value != Value.UNKNOWN);
+    }
+
     /** Returns whether cached replies may contradict an event of {@code point} at {@code timeNs}, which makes it unknown. */
-    boolean mayBeContradicted(Grid.Point point, long timeNs) {
+    private boolean mayBeContradicted(Grid.Point point, long timeNs) {
         return cachingStations.contains(point.station()) && hasSentChange(point, timeNs - MAX_REPORT_DELAY_NS, timeNs);
     }
 
@@ -261,6 +296,10 @@ final class FieldHistory {
             }
         }
         return true;
+    }
+
+    private NavigableMap<Long, Long> getReplyTimesNs(String station) {
+        return replyTimesByStation.computeIfAbsent(station, key -> new TreeMap<>());
     }
 
     private NavigableSet<Long> getTripTimesNs(Grid.Point point) {

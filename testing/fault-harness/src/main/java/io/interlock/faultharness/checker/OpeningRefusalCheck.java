@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Judges every refusal of the opening of a load-breaking device: each reason must be allowed, and have its cause in the record. */
 final class OpeningRefusalCheck {
@@ -102,13 +103,19 @@ final class OpeningRefusalCheck {
                                 refusal));
     }
 
-    /** After a fault has moved a station to another connection, its SCADA can still use the previous one. */
+    /**
+     * After a fault has moved a station to another connection, its SCADA can still use the previous one. Without the times
+     * of faults, the new connection itself starts the recovery period.
+     */
     private boolean mayComeFromReplacedGateway(TimedDecision refusal) {
+        long recoveryStartNs = refusal.earliestNs() - RECOVERY_NS;
+        LongStream startTimesNs = run.service().hasUnrecordedFaults()
+                ? LongStream.of(recoveryStartNs)
+                : run.service().listFaults(recoveryStartNs, refusal.latestNs()).stream()
+                        .mapToLong(fault -> fault.startNs());
         return refusal.decision().requestKey().startsWith(ScadaCommand.USER + "/")
-                && run.service().listFaults(refusal.earliestNs() - RECOVERY_NS, refusal.latestNs()).stream()
-                        .anyMatch(fault -> run.field()
-                                .hasNewConnection(
-                                        refusal.decision().device().station(), fault.startNs(), refusal.latestNs()));
+                && startTimesNs.anyMatch(startNs -> run.field()
+                        .hasNewConnection(refusal.decision().device().station(), startNs, refusal.latestNs()));
     }
 
     /**

@@ -66,7 +66,7 @@ final class PermitCheck {
     /**
      * A station that was unknown throughout hides its changes. Only the device's own station was certainly known when
      * the permit was issued, and not even that one for the opening of a load-breaking device. There, a point hides its
-     * changes only if the station's cache kept it unknown from the issue to the dispatch.
+     * changes only if the station's replies kept it unknown from the issue to the dispatch.
      */
     private Optional<Grid.Point> findChangedPoint(
             RecordedDecision decision, Set<Integer> nodes, long issuedNs, long dispatchNs) {
@@ -76,8 +76,7 @@ final class PermitCheck {
         return run.grid().findAttachedPoints(nodes).stream()
                 .filter(point -> point.station().equals(decision.device().station())
                         && run.field().hasSentChange(point, issuedNs, dispatchNs - FieldHistory.MAX_READING_AGE_NS)
-                        && !(run.field().mayBeContradicted(point, issuedNs)
-                                && run.field().mayBeContradicted(point, dispatchNs)))
+                        && !run.field().mayHaveStayedUnknown(point, issuedNs, dispatchNs))
                 .findFirst();
     }
 }

@@ -81,6 +81,24 @@ class OpeningCheckTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "true, A, 5,",
+        "true, A, 2, OPENING_EXCEPTION",
+        "true, B, 5, OPENING_EXCEPTION",
+        "false, A, 5, OPENING_EXCEPTION"
+    })
+    void acceptsTakeoverWithoutARecordedFaultOnlyInAnExternalCluster(
+            boolean isExternal, String station, double takeoverTime, Promise expected) throws IOException {
+        if (isExternal) {
+            run.addObservation(new RecordedObservation.ExternalCluster("cluster.json"));
+        }
+        run.answerFirstPoll(takeoverTime, station);
+        run.sampleLinksAround(8, "B");
+        refuseScadaOpening(8, "takeover");
+        run.assertViolation(directory, expected);
+    }
+
+    @ParameterizedTest
     @CsvSource({"7.9, OPENING_EXCEPTION", "7, ANSWER_TIME"})
     void reportsMissedDeadlineWithoutAFault(double sendTime, Promise expected) throws IOException {
         run.sampleLinksAround(8, "B");

@@ -232,6 +232,26 @@ class RecordCheckerTest {
         assertViolation(expected);
     }
 
+    /** A.Q9 reports travel from before the permit, except for one interval. Its station answers a poll every 0.2 s. */
+    @ParameterizedTest
+    @CsvSource({
+        "CACHED_REPLIES, 0.7,",
+        "CACHED_REPLIES, 0.8, SECTION_CHANGE",
+        "BATCHED_REPLIES, 0.1,",
+        "BATCHED_REPLIES, 0.2, SECTION_CHANGE",
+        "BUSY_POLLS, 0.1, SECTION_CHANGE"
+    })
+    void ignoresChatterOnlyIfNoReplyConfirmsAPosition(String behavior, double openSeconds, Promise expected)
+            throws IOException {
+        run.setBehavior("A", behavior);
+        run.reportPosition(9, "A.Q9", "INTERMEDIATE");
+        run.decideClose(10, "PERMITTED", "A.Q0", "p1");
+        run.reportPosition(11.05, "A.Q9", "OPEN");
+        run.reportPosition(11.05 + openSeconds, "A.Q9", "INTERMEDIATE");
+        run.decideClose(15, "DISPATCHED", "A.Q0", "p1");
+        assertViolation(expected);
+    }
+
     @ParameterizedTest
     @CsvSource({"b1,", "a1, MODEL_CHANGE"})
     void findsDispatchAfterModelChange(String node, Promise expected) throws IOException {
