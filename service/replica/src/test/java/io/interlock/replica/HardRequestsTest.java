@@ -181,6 +181,19 @@ class HardRequestsTest {
     }
 
     @Test
+    void answersInTimeIfTheLeaderFailsDuringTheSearch() {
+        group.getFollowers().forEach(replica -> replica.getWorker().pause());
+        CompletableFuture<Resource> call = submitEarth(follower, "key", "crew");
+        advanceTime(100);
+        assertThat(call).isNotDone();
+
+        leader.cutPower();
+        advanceTime(ANSWER_DEADLINE_MS - 100);
+
+        assertThat(call).isCompletedWithValueMatching(Tag.class::isInstance);
+    }
+
+    @Test
     void answersEachRequestOnceWhileAllWorkersAreBusy() {
         List<String> keys =
                 IntStream.range(0, 12).mapToObj(index -> "key" + index).toList();

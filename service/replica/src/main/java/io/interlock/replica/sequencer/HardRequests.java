@@ -2,6 +2,7 @@ package io.interlock.replica.sequencer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
 import io.interlock.core.prover.search.SearchAttempt;
 import io.interlock.core.prover.search.SearchHints;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
 final class HardRequests {
     private static final Logger LOGGER = LoggerFactory.getLogger(HardRequests.class);
 
-    /** From the arrival of a request to its last attempt. It leaves time for that attempt and two round trips between sites. */
+    /** From the admission of a request to its last attempt. It leaves time for that attempt and two round trips between sites. */
     static final long MAX_SEARCH_TIME_MS = 150;
 
     /** Also for a request that has waited long for its first attempt. */
@@ -123,9 +124,19 @@ final class HardRequests {
     void addRequest(QueuedRequest request, long logTimeMs) {
         Search search = new Search(request);
         searchBySubmission.put(request.submission(), search);
-        long remainingMs = Math.max(MIN_SEARCH_TIME_MS, request.arrivalLogTimeMs() + MAX_SEARCH_TIME_MS - logTimeMs);
+        long remainingMs =
+                Math.max(MIN_SEARCH_TIME_MS, computeAdmissionTimeMs(request) + MAX_SEARCH_TIME_MS - logTimeMs);
         search.timeout = scheduleAttempt(remainingMs, () -> makeAttempt(search, true));
         queueSearch(search);
+    }
+
+    /** A forwarded request may have waited for an election, or searched at an earlier leader. Its deadline shows since when. */
+    private long computeAdmissionTimeMs(QueuedRequest request) {
+        return request.submission().request() instanceof Request.ProxyCommand
+                ? request.arrivalLogTimeMs()
+                : Math.min(
+                        request.arrivalLogTimeMs(),
+                        request.deadlineLogTimeMs() - context.settings().requestTimeoutMs());
     }
 
     /** As {@link #addRequest}, without a first attempt. The state thread makes one if no worker starts soon. */
