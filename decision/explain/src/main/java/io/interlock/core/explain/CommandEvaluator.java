@@ -109,11 +109,9 @@ public final class CommandEvaluator {
         if (loggedProofs != null) {
             search.enableFullPermitProofs();
         }
-        Prover prover = loggedProofs == null
-                ? state.getProofCache().createProver(request.command(), search)
-                : new LoggedProver(search, loggedProofs);
-
-        Judgment judgment = state.getKernel().judgeCommand(request, prover);
+        Judgment judgment = loggedProofs == null
+                ? state.getProofCache().judgeCommand(state.getKernel(), request, search)
+                : state.getKernel().judgeCommand(request, new LoggedProver(search, loggedProofs));
         ReasonFactory factory = new ReasonFactory(state, movement, texts, search);
         if (judgment.deviceRefusal() != null) {
             return new Verdict(

@@ -1,21 +1,31 @@
 package io.interlock.core.kernel;
 
 import io.interlock.core.api.ReasonCode;
+import io.interlock.core.kernel.network.Command;
 import io.interlock.core.kernel.network.Support;
+import io.interlock.core.model.GridModel;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
 /** The kernel's consent to issue or dispatch a permit, on the state that it checked. Only the kernel creates one. */
 public final class Authorization {
+    final Map<ReasonCode, Support> exactReads;
+    private final GridModel model;
     private final CommandRequest request;
     private final List<Claim> preemptions;
     private final Map<ReasonCode, Support> supports;
 
-    Authorization(CommandRequest request, List<Claim> preemptions, Map<ReasonCode, Support> supports) {
+    Authorization(CommandRequest request, List<Claim> preemptions, RuleCheck check) {
         this.request = request;
         this.preemptions = List.copyOf(preemptions);
-        this.supports = Collections.unmodifiableMap(supports);
+        supports = Collections.unmodifiableMap(check.supports());
+        exactReads = check.exactReads();
+        model = check.facts().getModel();
+    }
+
+    boolean isFor(GridModel otherModel, Command command) {
+        return model.equals(otherModel) && request.command().equals(command);
     }
 
     /** The consent holds only for the modes and the override of this request. */

@@ -1,7 +1,5 @@
 package io.interlock.core.kernel;
 
-import static java.util.Objects.requireNonNull;
-
 import io.interlock.core.api.ReasonCode;
 import io.interlock.core.kernel.logic.Formula;
 import io.interlock.core.kernel.logic.ProofChecker;
@@ -11,6 +9,7 @@ import io.interlock.core.kernel.logic.WorldSet;
 import io.interlock.core.kernel.network.Facts;
 import io.interlock.core.kernel.network.Support;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks {@code prover} for the proof of a claim, and checks it. */
@@ -27,11 +26,22 @@ record ClaimChecker(Prover prover, Traversal traversal) {
     /** Returns the support of a valid proof of {@code claim}, or null. */
     @Nullable
     Support findSupport(Claim claim) {
-        if (claim.formula().isConstant(false)) {
-            return Support.EMPTY;
+        return findSupport(claim, null);
+    }
+
+    /** As {@link #findSupport(Claim)}, and passes the {@link Support#ofExactReads} of a valid proof to {@code readConsumer}. */
+    @Nullable
+    Support findSupport(Claim claim, @Nullable Consumer<Support> readConsumer) {
+        Facts facts = claim.formula().isConstant(false) ? claim.facts() : findProvenFacts(claim, true);
+        if (facts == null) {
+            return null;
         }
-        Facts facts = findProvenFacts(claim, true);
-        return facts == null ? null : new Support(requireNonNull(facts.recorder()));
+        Support.Recorder recorder = facts.recorder();
+        Support support = recorder == null ? Support.EMPTY : new Support(recorder);
+        if (readConsumer != null) {
+            readConsumer.accept(recorder == null ? Support.EMPTY : Support.ofExactReads(recorder, claim.facts()));
+        }
+        return support;
     }
 
     /** Returns the view on which a proof of {@code claim} was valid, or null. It records the reads of no other proof. */

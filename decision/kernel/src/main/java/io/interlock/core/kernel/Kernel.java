@@ -60,7 +60,11 @@ public final class Kernel {
         int status = Status.of(state.getReading(command.device()), otherPermits);
         RuleCheck check =
                 new RuleCheck(movement, new Facts(state).withStatus(command.device(), status), createChecker(prover));
-        List<Claim> violations = check.findViolations(request.modes(), command.synchronize());
+        Authorization earlier = prover.findEarlierAuthorization();
+        List<Claim> violations = check.findViolations(
+                request.modes(),
+                command.synchronize(),
+                earlier != null && earlier.isFor(model, command) ? earlier : null);
         if (state.isTagged(command.device()) || check.violatesLockedRule(violations, request.modes())) {
             return new Judgment(null, violations, List.of(), null);
         }
@@ -76,7 +80,7 @@ public final class Kernel {
                     .forEach((rule, support) ->
                             cache.putEntry(new ProvenFormula(model, command, ~rule.ordinal(), support)));
         }
-        return new Judgment(null, violations, conflicts, new Authorization(request, conflicts, check.supports()));
+        return new Judgment(null, violations, conflicts, new Authorization(request, conflicts, check));
     }
 
     /** Searches for a few missing supports of permits, as each check does, and returns whether more are missing. */
@@ -87,7 +91,7 @@ public final class Kernel {
     /** Judges a portable earth at {@code node} like closing an earthing switch there. It never authorizes anything. */
     public Judgment judgePortableEarth(int node, RuleModes modes, Prover prover) {
         RuleCheck check = new RuleCheck(SwitchMovement.ofPortableEarth(node), new Facts(state), createChecker(prover));
-        List<Claim> violations = check.findViolations(modes, false);
+        List<Claim> violations = check.findViolations(modes, false, null);
         boolean isRefused = check.violatesLockedRule(violations, modes);
         List<Claim> conflicts = isRefused ? List.of() : new ConflictCheck(check, getIndex(modes)).findConflicts();
         return new Judgment(null, violations, conflicts, null);

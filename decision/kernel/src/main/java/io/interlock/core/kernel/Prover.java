@@ -3,12 +3,18 @@ package io.interlock.core.kernel;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The untrusted source of proofs. Whatever it does, it can cause a refusal, but no unsafe permit. It may also throw. */
 @FunctionalInterface
 public interface Prover {
     /** Returns a proof of {@code claim}, or an empty list. */
     List<Step> findProof(Claim claim);
+
+    /** Returns an authorization of the command by any kernel, or null. Its proofs whose reads are unchanged are not requested. */
+    default @Nullable Authorization findEarlierAuthorization() {
+        return null;
+    }
 
     /** Returns the steps after which the check rejects the latest proof, because an outdated cut can be open to the whole grid. */
     default long getCheckStepLimit() {

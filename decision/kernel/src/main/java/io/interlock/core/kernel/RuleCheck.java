@@ -20,31 +20,58 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the own rules of one movement.
  *
  * @param facts the current ones, without a permit for {@code movement}
  * @param supports receives those of the rules that pass
+ * @param exactReads receives, for each of those rules, all statuses that its check read
  */
-record RuleCheck(SwitchMovement movement, Facts facts, ClaimChecker checker, Map<ReasonCode, Support> supports) {
+record RuleCheck(
+        SwitchMovement movement,
+        Facts facts,
+        ClaimChecker checker,
+        Map<ReasonCode, Support> supports,
+        Map<ReasonCode, Support> exactReads) {
     RuleCheck(SwitchMovement movement, Facts facts, ClaimChecker checker) {
-        this(movement, facts, checker, new EnumMap<>(ReasonCode.class));
+        this(movement, facts, checker, new EnumMap<>(ReasonCode.class), new EnumMap<>(ReasonCode.class));
     }
 
-    /** A synchronizing close may wait for minutes, so a live sensor does not show that a disconnector is already loaded. */
-    List<Claim> findViolations(RuleModes modes, boolean synchronizes) {
+    /**
+     * A synchronizing close may wait for minutes, so a live sensor does not show that a disconnector is already loaded.
+     *
+     * <p>{@code earlier} must have the same model and command, and so the same formulas. The check of a proof is a function
+     * of its formula and of the statuses that it reads. If those are unchanged, it would accept that proof again, with the
+     * same support. An agreeing support alone would prove the rule, but a verifier could then reject the logged proof.
+     */
+    List<Claim> findViolations(RuleModes modes, boolean synchronizes, @Nullable Authorization earlier) {
         List<Claim> violations = new ArrayList<>();
         for (ReasonCode code : movement.mayOpenAnOpenDevice(facts) ? List.<ReasonCode>of() : ReasonCode.CHECKED_CODES) {
             if (Rules.getMode(modes, code, facts.getModel(), movement) != RuleMode.DO_NOT_CHECK) {
-                Claim claim = createClaim(
-                        Kind.COMMAND_PASSES, code, synchronizes && code == ReasonCode.DISCONNECTOR_IN_TRAVEL);
-                if (supports.computeIfAbsent(code, unused -> checker.findSupport(claim)) == null) {
-                    violations.add(claim);
+                boolean ignoresSensors = synchronizes && code == ReasonCode.DISCONNECTOR_IN_TRAVEL;
+                if (earlier == null || !reuseCheck(code, selectFacts(ignoresSensors), earlier)) {
+                    Claim claim = createClaim(Kind.COMMAND_PASSES, code, ignoresSensors);
+                    if (supports.computeIfAbsent(
+                                    code, unused -> checker.findSupport(claim, reads -> exactReads.put(code, reads)))
+                            == null) {
+                        violations.add(claim);
+                    }
                 }
             }
         }
         return violations;
+    }
+
+    private boolean reuseCheck(ReasonCode rule, Facts view, Authorization earlier) {
+        Support reads = earlier.exactReads.get(rule);
+        if (reads == null || !reads.agreesWith(view)) {
+            return false;
+        }
+        exactReads.put(rule, reads);
+        supports.put(rule, earlier.getSupports().get(rule));
+        return true;
     }
 
     boolean violatesLockedRule(List<Claim> violations, RuleModes modes) {
@@ -82,7 +109,10 @@ record RuleCheck(SwitchMovement movement, Facts facts, ClaimChecker checker, Map
 
     private Claim createClaim(Kind kind, ReasonCode rule, boolean ignoresSensors) {
         Formula formula = Rules.getRule(rule).defineViolation(movement, RuleScope.of(facts.getModel()));
-        return new Claim(
-                kind, rule, null, ignoresSensors ? facts.withSubstitution(LIVE_SENSORS_UNKNOWN) : facts, formula);
+        return new Claim(kind, rule, null, selectFacts(ignoresSensors), formula);
+    }
+
+    private Facts selectFacts(boolean ignoresSensors) {
+        return ignoresSensors ? facts.withSubstitution(LIVE_SENSORS_UNKNOWN) : facts;
     }
 }

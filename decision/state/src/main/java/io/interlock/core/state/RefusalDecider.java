@@ -7,6 +7,7 @@ import io.interlock.core.api.RejectedException;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Submission;
 import io.interlock.core.prover.search.SearchAttempt;
+import io.interlock.core.prover.search.Workspace;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.core.state.log.LogEntry;
 
@@ -33,8 +34,10 @@ public final class RefusalDecider {
         DecisionContext context =
                 new DecisionContext(predecessor, ArchiveLookup.EMPTY, tick.logTimeMs(), tick.wallTimeMs());
         try {
+            Workspace workspace = predecessor.getTopology().getWorkspace();
             EntryContent.Answer answer = SearchAttempt.FIRST.runCheck(
-                    predecessor.getTopology().getWorkspace(), () -> RequestRouter.answerRequest(context, submission));
+                    workspace,
+                    () -> workspace.runPreliminaryCheck(() -> RequestRouter.answerRequest(context, submission)));
             return answer != null && isRefusal(answer.receipt())
                     ? new LogEntry(tick.term(), tick.predecessorVersion(), tick.logTimeMs(), tick.wallTimeMs(), answer)
                     : tick;

@@ -1,6 +1,11 @@
 package io.interlock.core.prover.search;
 
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.kernel.Authorization;
 import io.interlock.core.kernel.Claim;
+import io.interlock.core.kernel.CommandRequest;
+import io.interlock.core.kernel.Judgment;
+import io.interlock.core.kernel.Kernel;
 import io.interlock.core.kernel.Prover;
 import io.interlock.core.kernel.logic.Step;
 import io.interlock.core.kernel.logic.SwitchMovement;
@@ -12,12 +17,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The latest proofs for recent commands. Most still hold for the dispatch, for a repeated request, and on the state thread
- * after a worker has found them. The kernel checks each one again, so a wrong or outdated entry only costs time. All copies
+ * after a worker has found them. The kernel checks each one, or what an earlier check of it read, so a wrong or outdated entry only costs time. All copies
  * of a state share one cache. Direct-mapped, and so bounded. Thread-safe.
  */
 public final class ProofCache {
@@ -42,10 +49,14 @@ public final class ProofCache {
     /** The latest conflict that refused a command, and its world. */
     private record Refusal(long key, IntList activePoints) {}
 
+    /** An authorization, and the proofs that its kernel checked for the command's own rules. */
+    private record CheckedProofs(Authorization authorization, Map<ReasonCode, List<Step>> proofs) {}
+
     private static final class Entry {
         final Command command;
         private final Long2ObjectOpenHashMap<CachedProof> proofs = new Long2ObjectOpenHashMap<>(6);
         private int stepCount;
+        final AtomicReference<@Nullable CheckedProofs> checkedProofs = new AtomicReference<>();
         volatile @Nullable Refusal refusal;
 
         Entry(Command command) {
@@ -69,15 +80,21 @@ public final class ProofCache {
         }
     }
 
-    /** Returns a prover for one check of {@code command}, which uses {@code search} where the kernel accepts no cached proof. */
-    public Prover createProver(Command command, ProofSearch search) {
+    /** Lets {@code kernel} judge {@code request}, and uses {@code search} where it accepts no cached proof. */
+    public Judgment judgeCommand(Kernel kernel, CommandRequest request, ProofSearch search) {
+        Command command = request.command();
         int index = HashCommon.mix(2 * command.device() + (command.isClose() ? 1 : 0)) & (ENTRY_COUNT - 1);
         Entry entry = entries.get(index);
         if (entry == null || !entry.command.equals(command)) {
             entry = new Entry(command);
             entries.set(index, entry);
         }
-        return new CachingProver(entry, search);
+        CachingProver prover = new CachingProver(entry, search);
+        Judgment judgment = kernel.judgeCommand(request, prover);
+        if (judgment.authorization() != null) {
+            prover.offerAuthorization(judgment.authorization());
+        }
+        return judgment;
     }
 
     private static final class CachingProver implements Prover {
@@ -86,11 +103,36 @@ public final class ProofCache {
         private final LongSet usedKeys = new LongOpenHashSet();
         private long key;
         private CachedProof offered = CachedProof.NONE;
+
         private boolean isRetry;
 
-        CachingProver(Entry entry, ProofSearch search) {
+        private CachingProver(Entry entry, ProofSearch search) {
             this.entry = entry;
             this.search = search;
+        }
+
+        /**
+         * Keeps {@code authorization} for the next check if this one is preliminary. The collector would copy one that waits
+         * for a dispatch, and a preemption refers to a whole state.
+         */
+        void offerAuthorization(Authorization authorization) {
+            search.getCommandProofs()
+                    .keySet()
+                    .retainAll(authorization.getSupports().keySet());
+            if (search.isPreliminary() && authorization.getPreemptions().isEmpty()) {
+                entry.checkedProofs.set(new CheckedProofs(authorization, search.getCommandProofs()));
+            }
+        }
+
+        @Override
+        public @Nullable Authorization findEarlierAuthorization() {
+            CheckedProofs earlier = entry.checkedProofs.getAndSet(null);
+            if (earlier == null) {
+                return null;
+            }
+            // A proof that the kernel requests replaces the earlier one of its rule.
+            search.getCommandProofs().putAll(earlier.proofs());
+            return earlier.authorization();
         }
 
         @Override

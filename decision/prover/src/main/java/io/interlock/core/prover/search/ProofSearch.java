@@ -126,6 +126,10 @@ public final class ProofSearch implements Prover {
         return Objects.requireNonNullElse(search.findIndependentWitness(first), first);
     }
 
+    boolean isPreliminary() {
+        return workspace.isPreliminary();
+    }
+
     long getStepCount() {
         return workspace.getStepCount();
     }

@@ -55,10 +55,13 @@ public final class SearchHints {
     /** Runs {@code check} on {@code workspace} up to the work limit of a worker, and adds each result as it is found. */
     public void recordSearches(Workspace workspace, Runnable check) {
         try {
-            workspace.runWith(new HintedSolver(this, WORKER_STEP_LIMIT, false), WORKER_STEP_LIMIT, () -> {
-                check.run();
-                return this;
-            });
+            workspace.runWith(
+                    new HintedSolver(this, WORKER_STEP_LIMIT, false),
+                    WORKER_STEP_LIMIT,
+                    () -> workspace.runPreliminaryCheck(() -> {
+                        check.run();
+                        return this;
+                    }));
         } catch (WorkMeter.LimitExceededException | HintedSolver.MissingHintException | InvalidInputException e) {
             // The results so far remain useful, and the state thread decides whether to reject the request.
         }

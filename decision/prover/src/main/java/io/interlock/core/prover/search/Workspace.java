@@ -21,6 +21,7 @@ public final class Workspace {
     private final WorkMeter meter;
     private FormulaSolver solver = FormulaSolver.SEARCHING;
     private int unchargedVisitCount;
+    private boolean isPreliminary;
 
     public Workspace(NetworkState state, SearchGuide guide, WorkMeter meter) {
         this.guide = guide;
@@ -59,6 +60,20 @@ public final class Workspace {
         } finally {
             solver = outerSolver;
         }
+    }
+
+    /** Runs {@code check} ahead of the state thread, which checks the same command again if it passes. */
+    public <T> T runPreliminaryCheck(Supplier<T> check) {
+        isPreliminary = true;
+        try {
+            return check.get();
+        } finally {
+            isPreliminary = false;
+        }
+    }
+
+    boolean isPreliminary() {
+        return isPreliminary;
     }
 
     EarthIndex earthIndex() {
