@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A direct-mapped cache of keys that a store lacks. Thread-safe. */
 final class AbsentKeyCache {
-    private static final int SLOT_COUNT = 1 << 13;
+    private static final int SLOT_COUNT = 1 << 15;
 
     private final AtomicReferenceArray<@Nullable Probe> probes = new AtomicReferenceArray<>(SLOT_COUNT);
 
@@ -29,7 +29,11 @@ final class AbsentKeyCache {
 
     /** Call it after each write of {@code key} to the store. */
     void invalidateKey(byte[] key) {
-        probes.set(computeSlotIndex(key), null);
+        int index = computeSlotIndex(key);
+        Probe probe = probes.get(index);
+        if (probe != null && Arrays.equals(probe.key, key)) {
+            probes.set(index, null);
+        }
     }
 
     /** Returns false if the store has {@code key}, or if that is unknown. */
