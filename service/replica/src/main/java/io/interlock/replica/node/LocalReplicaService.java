@@ -49,6 +49,7 @@ final class LocalReplicaService implements ReplicaService {
     private final StatusTracker statusTracker;
     private final AdmissionLimiter limiter;
     private final QueryRunner queries;
+    private final ReplyBatcher replies;
 
     LocalReplicaService(ReplicaContext context, OperationRouter router, StatusTracker statusTracker) {
         this.context = context;
@@ -56,6 +57,7 @@ final class LocalReplicaService implements ReplicaService {
         this.statusTracker = statusTracker;
         limiter = new AdmissionLimiter(context.settings().maxPendingRequestsPerUser());
         queries = new QueryRunner(context, statusTracker);
+        replies = new ReplyBatcher(context.getLoop(), context.environment().encoderExecutor());
         Gauge.builder("interlock.pending.requests", limiter::getPendingCount)
                 .description("Requests that this replica has admitted and not answered")
                 .register(context.environment().meterRegistry());
@@ -178,10 +180,13 @@ final class LocalReplicaService implements ReplicaService {
         CompletableFuture<Resource> reply = new CompletableFuture<>();
         long deadlineNs = context.getLoop().getMonotonicTimeNs() + MILLISECONDS.toNanos(timeoutMs);
         context.getLoop()
-                .execute(() -> router.routeOperation(operation, deadlineNs, result -> {
-                    limiter.release(user);
-                    result.completeFuture(reply);
-                }));
+                .execute(() -> router.routeOperation(
+                        operation,
+                        deadlineNs,
+                        result -> replies.deliverReply(() -> {
+                            limiter.release(user);
+                            result.completeFuture(reply);
+                        })));
         return reply;
     }
 
