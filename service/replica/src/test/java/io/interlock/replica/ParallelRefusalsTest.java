@@ -106,6 +106,22 @@ class ParallelRefusalsTest {
     }
 
     @Test
+    void permitsADelegatedCommandWithoutWaitingForTheCommitOfItsTick() {
+        group.getFollowers().forEach(replica -> replica.getProcess().pause());
+        CompletableFuture<Resource> opening = submitCommand(leader, "opening", Action.OPEN);
+        CompletableFuture<Resource> retry = submitCommand(leader, "opening", Action.OPEN);
+        advanceTime(5);
+        CompletableFuture<Resource> laterOpening = submitCommand(leader, "later", Action.OPEN);
+        advanceTime(5);
+        assertThat(List.of(opening, retry)).noneMatch(CompletableFuture::isDone);
+        group.getFollowers().forEach(replica -> replica.getProcess().resume());
+
+        assertThat(awaitDecision(opening).outcome()).isEqualTo(Outcome.PERMITTED);
+        assertThat(awaitDecision(retry)).isEqualTo(awaitDecision(opening).markReplayed());
+        assertThat(awaitDecision(laterOpening).outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
     void repetitionsOfADelegatedCommandWaitForItsRefusal() {
         leader.getWorker().pause();
         CompletableFuture<Resource> call = submitClosings("key", "last").getFirst();

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses commands in parallel while refusals are frequent. The state thread reserves a version with a tick and continues.
  * A worker decides the command on exactly the preceding state, and a refusal replaces the tick before it is appended. Any
- * other command returns to the state thread at the tick's commit. Used on that thread. See journal/parallel-refusals.md.
+ * other command returns to the state thread in order, and at once, so that few of the worker's reads have changed. Used on that thread. See journal/parallel-refusals.md.
  */
 final class DelegatedCommands {
     /** Fewer refusals in an interval cost less than the workers' copies of the state. */
@@ -35,22 +36,34 @@ final class DelegatedCommands {
 
     private static final int MAX_PENDING_ENTRIES = 256;
 
+    /** Waking a worker costs the state thread a system call, so each gets this many commands before the next one. */
+    private static final int COMMANDS_PER_TURN = 4;
+
     /** Workers with this backlog are discarded. */
     private static final int MAX_LAG_ENTRIES = 40_000;
 
     private final ReplicaContext context;
     private final AppendPipeline pipeline;
     private final SpeculativeState speculative;
+    private final Runnable passScheduler;
 
-    /** For the key of each delegated command that is uncommitted, the later requests with that key. */
+    /** For the key of each command that a worker has, or whose refusal is uncommitted, the later requests with that key. */
     private final Map<ReceiptKey, List<QueuedRequest>> repetitionsByKey = new HashMap<>();
 
     private final Queue<QueuedRequest> returnedRequests = new ArrayDeque<>();
+
+    /** In the order of their ticks, from the first one that is neither refused nor returned. */
+    private final Queue<Delegation> delegations = new ArrayDeque<>();
+
     private List<RefusalWorker> workers = List.of();
     private long intervalStartNs;
     private int refusalCount;
 
-    DelegatedCommands(ReplicaContext context, AppendPipeline pipeline, SpeculativeState speculative) {
+    private record Delegation(QueuedRequest request, CompletableFuture<LogEntry> result) {}
+
+    DelegatedCommands(
+            ReplicaContext context, AppendPipeline pipeline, SpeculativeState speculative, Runnable passScheduler) {
+        this.passScheduler = passScheduler;
         this.context = context;
         this.pipeline = pipeline;
         this.speculative = speculative;
@@ -69,7 +82,7 @@ final class DelegatedCommands {
             workers = List.of();
         } else if (workers.isEmpty()) {
             workers = context.environment().refusalThreads().stream()
-                    .map(thread -> new RefusalWorker(context, thread))
+                    .map(thread -> new RefusalWorker(context, thread, passScheduler))
                     .toList();
             pipeline.streamUncommittedEntries().forEach(this::addEntry);
         }
@@ -95,14 +108,10 @@ final class DelegatedCommands {
         }
         speculative.advanceTime().decideReport(new EntryContent.Tick());
         CompletableFuture<LogEntry> result = worker.assignToLastEntry(request.submission());
+        delegations.add(new Delegation(request, result));
         pipeline.replaceLastEntry(result);
-        List<QueuedRequest> repetitions = new ArrayList<>();
-        repetitionsByKey.put(key, repetitions);
-        pipeline.runAfterCommit(() -> {
-            repetitionsByKey.remove(key);
-            handleCommit(request, result.join());
-            returnedRequests.addAll(repetitions);
-        });
+        repetitionsByKey.put(key, new ArrayList<>());
+        pipeline.runAfterCommit(() -> handleCommit(request, result.join()));
         return true;
     }
 
@@ -114,16 +123,31 @@ final class DelegatedCommands {
     }
 
     boolean hasReturnedRequest() {
+        while (!delegations.isEmpty() && delegations.element().result().isDone()) {
+            if (delegations.element().result().join().content() instanceof EntryContent.Tick) {
+                return true;
+            }
+            delegations.remove();
+        }
         return !returnedRequests.isEmpty();
     }
 
     /** Requires {@link #hasReturnedRequest}. */
     QueuedRequest takeReturnedRequest() {
-        return returnedRequests.remove();
+        if (!returnedRequests.isEmpty()) {
+            return returnedRequests.remove();
+        }
+        QueuedRequest command = delegations.remove().request();
+        releaseKey(command);
+        return command;
     }
 
     void sendEntries() {
         workers.forEach(RefusalWorker::sendEntries);
+    }
+
+    private void releaseKey(QueuedRequest command) {
+        returnedRequests.addAll(Objects.requireNonNull(repetitionsByKey.remove(ReceiptKey.of(command.submission()))));
     }
 
     private void addEntry(LogEntry entry) {
@@ -135,12 +159,12 @@ final class DelegatedCommands {
 
     private @Nullable RefusalWorker selectWorker() {
         RefusalWorker selected = null;
-        int minCount = MAX_PENDING_COMMANDS;
+        int minTurnCount = MAX_PENDING_COMMANDS / COMMANDS_PER_TURN;
         for (RefusalWorker worker : workers) {
-            int count = worker.getPendingCommandCount();
-            if (count < minCount && worker.hasState() && worker.getPendingEntryCount() < MAX_PENDING_ENTRIES) {
+            int turnCount = worker.getPendingCommandCount() / COMMANDS_PER_TURN;
+            if (turnCount < minTurnCount && worker.hasState() && worker.getPendingEntryCount() < MAX_PENDING_ENTRIES) {
                 selected = worker;
-                minCount = count;
+                minTurnCount = turnCount;
             }
         }
         return selected;
@@ -159,8 +183,7 @@ final class DelegatedCommands {
                     .addRecords(version, new Effects(true, answer.receipt(), events, List.of(), null, false));
             request.callback()
                     .accept(new OperationResult.Committed(answer.receipt().reply()));
-        } else {
-            returnedRequests.add(request);
+            releaseKey(request);
         }
     }
 }

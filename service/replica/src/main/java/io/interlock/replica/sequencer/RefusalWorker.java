@@ -18,8 +18,12 @@ import org.slf4j.LoggerFactory;
 final class RefusalWorker {
     private static final Logger LOGGER = LoggerFactory.getLogger(RefusalWorker.class);
 
+    /** A worker without a command is not woken for fewer entries. */
+    private static final int MIN_IDLE_BATCH_ENTRIES = 64;
+
     private final ReplicaContext context;
     private final Executor thread;
+    private final Runnable resultListener;
     private final CompletableFuture<InterlockState> initialState;
     private final AtomicInteger pendingEntryCount = new AtomicInteger();
     private final AtomicInteger pendingCommandCount = new AtomicInteger();
@@ -30,8 +34,9 @@ final class RefusalWorker {
 
     private record Item(LogEntry entry, @Nullable Assignment assignment) {}
 
-    /** Starts from the entries that are committed now. */
-    RefusalWorker(ReplicaContext context, Executor thread) {
+    /** Starts from the entries that are committed now. {@code resultListener} runs on the state thread after each batch. */
+    RefusalWorker(ReplicaContext context, Executor thread, Runnable resultListener) {
+        this.resultListener = resultListener;
         this.context = context;
         this.thread = thread;
         initialState = CompletableFuture.supplyAsync(
@@ -64,7 +69,7 @@ final class RefusalWorker {
     }
 
     void sendEntries() {
-        if (unsentItems.isEmpty()) {
+        if (unsentItems.size() < (pendingCommandCount.get() == 0 ? MIN_IDLE_BATCH_ENTRIES : 1)) {
             return;
         }
         List<Item> items = unsentItems;
@@ -83,11 +88,9 @@ final class RefusalWorker {
 
     private InterlockState processItems(InterlockState state, List<Item> items) {
         for (Item item : items) {
-            if (item.assignment() != null) {
-                item.assignment()
-                        .result()
-                        .complete(decideCommand(
-                                state, item.entry(), item.assignment().submission()));
+            Assignment assignment = item.assignment();
+            if (assignment != null) {
+                assignment.result().complete(decideCommand(state, item.entry(), assignment.submission()));
                 pendingCommandCount.decrementAndGet();
             }
             if (!state.applyEntry(item.entry(), item.entry().term()).applied()) {
@@ -95,6 +98,7 @@ final class RefusalWorker {
             }
         }
         pendingEntryCount.addAndGet(-items.size());
+        context.getLoop().execute(resultListener);
         return state;
     }
 

@@ -79,7 +79,7 @@ public final class Sequencer {
         queue = new FairQueue<>(QUEUE_CAPACITY_FACTOR * context.settings().maxPendingRequestsPerUser());
         hardRequests = new HardRequests(
                 context, workers, pipeline, this::resumeRequest, this::handleRequest, this::schedulePass);
-        delegatedCommands = new DelegatedCommands(context, pipeline, speculative);
+        delegatedCommands = new DelegatedCommands(context, pipeline, speculative, this::schedulePass);
         offloadPolicy = new OffloadPolicy(context.getLoop().getMonotonicTimeNs());
         speculative.startTerm(incarnation);
         pipeline.appendOpenBatch();
@@ -284,7 +284,7 @@ public final class Sequencer {
         }
     }
 
-    /** Delegation costs a permit a second commit, so the state thread decides a command itself if none waits behind it. */
+    /** Delegation costs a permit two hand-offs, so the state thread decides a command itself if none waits behind it. */
     private boolean tryDelegate(QueuedRequest request) {
         return !queue.isEmpty()
                 && delegatedCommands.canDelegate(request)

@@ -58,7 +58,7 @@ public final class ReplicaProcess implements AutoCloseable {
     private static final int MAX_WORKER_COUNT = 6;
 
     private static final int CORES_PER_REFUSAL_THREAD = 4;
-    private static final int MAX_REFUSAL_THREAD_COUNT = 3;
+    private static final int MAX_REFUSAL_THREAD_COUNT = 5;
 
     private static final Executor START_UP_EXECUTOR =
             task -> Thread.ofPlatform().name("start-up").daemon().start(task);
