@@ -20,8 +20,10 @@ import io.interlock.faultharness.workload.Targets;
 import io.interlock.faultharness.workload.WorkloadContext;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the workload and a fault schedule against a cluster, and writes everything that the checker needs. */
@@ -51,9 +53,6 @@ record RecordedRun(
                 throw new IllegalStateException(
                         "the cluster of " + clusterFile + " did not become ready with all stations fresh");
             }
-            if (localCluster == null) {
-                recorder.addObservation(new RecordedObservation.ExternalCluster(clusterFile.toString()));
-            }
             client.downloadFile(client.listReplicas().getFirst(), "/v1/model", directory.getModelFile());
             ObjectNode model = JsonFiles.readObject(directory.getModelFile());
             Grid grid = new Grid(model);
@@ -69,6 +68,9 @@ record RecordedRun(
                     clusterFile,
                     fieldDirectory,
                     localCluster);
+            if (localCluster == null && Files.exists(directory.getExternalFaultFile())) {
+                recordExternalFaults(recorder);
+            }
             for (String replica : client.listReplicas()) {
                 client.downloadFile(replica, "/v1/decision-export", directory.getExportFile(replica));
             }
@@ -80,6 +82,19 @@ record RecordedRun(
                         .forEach(recorder::addObservation);
             }
         }
+    }
+
+    private void recordExternalFaults(Recorder recorder) {
+        long offsetNs = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+        JsonFiles.readLines(
+                directory.getExternalFaultFile(),
+                fault -> recorder.addObservation(new RecordedObservation.ExternalFault(
+                        offsetNs
+                                + TimeUnit.MILLISECONDS.toNanos(
+                                        fault.required("startWallTimeMs").asLong()),
+                        offsetNs
+                                + TimeUnit.MILLISECONDS.toNanos(
+                                        fault.required("healedWallTimeMs").asLong()))));
     }
 
     private void runWorkload(

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.interlock.faultharness.grid.Grid;
 import io.interlock.faultharness.grid.Value;
+import io.interlock.faultharness.recording.RecordedObservation;
 import io.interlock.faultharness.recording.ScadaCommand;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -103,16 +104,15 @@ final class OpeningRefusalCheck {
                                 refusal));
     }
 
-    /**
-     * After a fault has moved a station to another connection, its SCADA can still use the previous one. Without the times
-     * of faults, the new connection itself starts the recovery period.
-     */
+    /** After a fault has moved a station to another connection, its SCADA can still use the previous one. */
     private boolean mayComeFromReplacedGateway(TimedDecision refusal) {
         long recoveryStartNs = refusal.earliestNs() - RECOVERY_NS;
-        LongStream startTimesNs = run.service().hasUnrecordedFaults()
-                ? LongStream.of(recoveryStartNs)
-                : run.service().listFaults(recoveryStartNs, refusal.latestNs()).stream()
-                        .mapToLong(fault -> fault.startNs());
+        LongStream startTimesNs = LongStream.concat(
+                run.service().listFaults(recoveryStartNs, refusal.latestNs()).stream()
+                        .mapToLong(RecordedObservation.HealedFault::startNs),
+                run.clients().listObservations(RecordedObservation.ExternalFault.class).stream()
+                        .filter(fault -> recoveryStartNs <= fault.healedNs())
+                        .mapToLong(RecordedObservation.ExternalFault::startNs));
         return refusal.decision().requestKey().startsWith(ScadaCommand.USER + "/")
                 && startTimesNs.anyMatch(startNs -> run.field()
                         .hasNewConnection(refusal.decision().device().station(), startNs, refusal.latestNs()));

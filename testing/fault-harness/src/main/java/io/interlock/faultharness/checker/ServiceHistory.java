@@ -19,15 +19,12 @@ final class ServiceHistory {
     private record Period(long startNs, long endNs) {}
 
     private final List<RecordedObservation.HealedFault> faults;
-    private final boolean hasUnrecordedFaults;
     private final Map<Long, Period> leadershipsByTerm = new HashMap<>();
     private final NavigableMap<Long, RecordedObservation.LinkSample> samplesBySendTime = new TreeMap<>();
     private final NavigableMap<Long, RecordedObservation.LinkSample> samplesByReceiveTime = new TreeMap<>();
 
     ServiceHistory(ClientHistory clients) {
         faults = clients.listObservations(RecordedObservation.HealedFault.class);
-        hasUnrecordedFaults = !clients.listObservations(RecordedObservation.ExternalCluster.class)
-                .isEmpty();
         for (RecordedExchange status : clients.listExchanges("GET", "/v1/status")) {
             if (status.reply().path("role").asText().equals("LEADER")
                     && status.reply().path("ready").asBoolean()) {
@@ -65,10 +62,6 @@ final class ServiceHistory {
         return station -> areSamplesValid
                 && !before.getValue().lateStations().contains(station)
                 && !after.getValue().lateStations().contains(station);
-    }
-
-    boolean hasUnrecordedFaults() {
-        return hasUnrecordedFaults;
     }
 
     List<RecordedObservation.HealedFault> listFaults(long startNs, long endNs) {

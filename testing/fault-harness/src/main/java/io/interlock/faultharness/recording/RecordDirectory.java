@@ -14,6 +14,11 @@ public record RecordDirectory(Path root) {
         return root.resolve("observations.jsonl");
     }
 
+    /** The user may write one object with {@code startWallTimeMs} and {@code healedWallTimeMs} for each fault. */
+    public Path getExternalFaultFile() {
+        return root.resolve("faults.jsonl");
+    }
+
     public Path getModelFile() {
         return root.resolve("model.json");
     }

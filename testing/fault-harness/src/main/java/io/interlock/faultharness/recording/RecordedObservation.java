@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = RecordedExchange.class, name = "exchange"),
     @JsonSubTypes.Type(value = ScadaCommand.class, name = "scadaCommand"),
     @JsonSubTypes.Type(value = RecordedObservation.HealedFault.class, name = "fault"),
-    @JsonSubTypes.Type(value = RecordedObservation.ExternalCluster.class, name = "externalCluster"),
+    @JsonSubTypes.Type(value = RecordedObservation.ExternalFault.class, name = "externalFault"),
     @JsonSubTypes.Type(value = RecordedObservation.TelemetryDelay.class, name = "telemetryDelay"),
     @JsonSubTypes.Type(value = RecordedObservation.Storm.class, name = "storm"),
     @JsonSubTypes.Type(value = RecordedObservation.LinkSample.class, name = "linkSample"),
@@ -27,7 +27,7 @@ public sealed interface RecordedObservation
                 RecordedExchange,
                 ScadaCommand,
                 RecordedObservation.HealedFault,
-                RecordedObservation.ExternalCluster,
+                RecordedObservation.ExternalFault,
                 RecordedObservation.TelemetryDelay,
                 RecordedObservation.Storm,
                 RecordedObservation.LinkSample,
@@ -49,8 +49,8 @@ public sealed interface RecordedObservation
     record HealedFault(String description, long startNs, long healedNs, boolean allowsDelay)
             implements RecordedObservation {}
 
-    /** The harness attached to the cluster of {@code clusterFile}, so the record lacks the times of its faults. */
-    record ExternalCluster(String clusterFile) implements RecordedObservation {}
+    /** A fault that the user injected into an attached cluster. It excuses no late answer. */
+    record ExternalFault(long startNs, long healedNs) implements RecordedObservation {}
 
     /** Breakers trip throughout the run, and up to {@code silentStationCount} stations are not fresh without any fault. */
     record Storm(int silentStationCount) implements RecordedObservation {}

@@ -82,16 +82,17 @@ class OpeningCheckTest {
 
     @ParameterizedTest
     @CsvSource({
-        "true, A, 5,",
-        "true, A, 2, OPENING_EXCEPTION",
-        "true, B, 5, OPENING_EXCEPTION",
-        "false, A, 5, OPENING_EXCEPTION"
+        "4, 6, A, 5,",
+        "4, 6, A, 3, OPENING_EXCEPTION",
+        "4, 6, B, 5, OPENING_EXCEPTION",
+        "1, 2, A, 5, OPENING_EXCEPTION",
+        "9, 10, A, 5, OPENING_EXCEPTION"
     })
-    void acceptsTakeoverWithoutARecordedFaultOnlyInAnExternalCluster(
-            boolean isExternal, String station, double takeoverTime, Promise expected) throws IOException {
-        if (isExternal) {
-            run.addObservation(new RecordedObservation.ExternalCluster("cluster.json"));
-        }
+    void acceptsTakeoverOnlyDuringTheRecoveryFromAnExternalFault(
+            double startTime, double healedTime, String station, double takeoverTime, Promise expected)
+            throws IOException {
+        run.addObservation(new RecordedObservation.ExternalFault(
+                ScriptedRecord.toNanos(startTime), ScriptedRecord.toNanos(healedTime)));
         run.answerFirstPoll(takeoverTime, station);
         run.sampleLinksAround(8, "B");
         refuseScadaOpening(8, "takeover");
