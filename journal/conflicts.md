@@ -224,13 +224,14 @@ oracle's comparisons passed on 6,000 new seeds. On 6,000 new seeds with the real
 ### A refusal that depended on earlier requests
 
 That happened in 7 of 12,000 networks, and in none of those without the `ProofCache`. The rules of one command share their searches, and a rule with a cached
-proof skips its own. A later rule then found another violating world, in two ways:
+proof skips its own. A later rule then found another violating world, in three ways:
 
 | Cause | Fix | Differing networks | Mean steps |
 | --- | --- | --- | --- |
 | A path was taken from a shared search, whose order depends on who began it | `PathRouter` starts its own | 3 of 40,000 | +0.2%; tenfold +0.8% |
-| A witness named the true operand that was decided first | `FormulaTree` first completes those before it, within 64 visits | see below | +0.1% |
+| A witness named the true operand that was decided first | `FormulaTree` first completes those before it, within 64 visits | 2 of 60,000 | +0.1% |
+| A rejected cached proof discarded the world that a conflict tries first | `ProofSearch` restores it | 2 of 100,000 | 0 |
 
-Without the limit of 64 visits, none of 60,000 new networks differed, for +0.2%; but such a search can flood the grid. So in a large grid, the
-text can still depend on earlier requests, as it does through cached large worlds and a worker's hints. The blackout's worst request takes 2.2% more steps.
+The last two networks still differ, and we did not trace them. In a large grid, the text can also depend on earlier requests through the limit of
+64 visits, cached large worlds and a worker's hints. The blackout's worst request takes 2.2% more steps.
 We had first suspected the choice of unit disjunctions, which changed none of the failures.

@@ -322,8 +322,9 @@ class EvaluatorPropertyTest {
 
     @Test
     void returnsTheSameVerdictFromAStateWithoutHistory() {
-        // In these networks, a rule with a cached proof precedes one that several worlds violate.
-        LongStream rareSeeds = LongStream.of(71_000_427, 71_001_524, 71_001_822, 71_023_151, 71_035_497, 71_039_286);
+        // In these networks, a cached proof precedes a claim that several worlds violate.
+        LongStream rareSeeds =
+                LongStream.of(71_000_427, 71_001_524, 71_001_822, 71_023_151, 71_035_497, 71_039_286, 73_029_819);
         forEachCase(LongStream.concat(LongStream.range(0, SEED_COUNT / 5), rareSeeds), 1, testCase -> {
             TopologyState original = testCase.scenario().getState();
             TopologyState rebuilt = new TopologyState(testCase.getModel());

@@ -152,6 +152,8 @@ public final class ProofCache {
                     search.putSolution(claim, new Solution.Proof(offered.steps()));
                     return offered.steps();
                 }
+            } else {
+                search.retractSolution();
             }
             isRetry = false;
             long firstStep = search.getStepCount();

@@ -60,6 +60,9 @@ public final class ProofSearch implements Prover {
     /** The world in which the latest permit does not pass. The command usually endangers it in that world. */
     private Solution.@Nullable Witness lastViolation;
 
+    /** The {@link #lastViolation} before the latest claim. */
+    private Solution.@Nullable Witness previousViolation;
+
     /** {@code stepLimit} applies to each rule of the command, and to all conflicts together. */
     public ProofSearch(Workspace workspace, long stepLimit) {
         this(workspace, stepLimit, rule -> false);
@@ -134,7 +137,13 @@ public final class ProofSearch implements Prover {
         return workspace.getStepCount();
     }
 
+    /** Continues as if the cached proof of the latest claim, which the kernel has rejected, had not been offered. */
+    void retractSolution() {
+        lastViolation = previousViolation;
+    }
+
     void putSolution(Claim claim, Solution solution) {
+        previousViolation = lastViolation;
         lastViolation = claim.kind() == Claim.Kind.PERMIT_STILL_PASSES && solution instanceof Solution.Witness witness
                 ? witness
                 : null;
