@@ -81,6 +81,8 @@ final class ExposureOracle {
                     && hasPermit(world, exposure.extent(), side);
         }
         return hasFeature(world, open, side, exposure.supplied())
+                && (exposure.extent() != Exposure.Extent.BOTH_LACKING
+                        || !hasFeature(world, open, side, exposure.lacking()))
                 && (exposure.extent() != Exposure.Extent.BOTH_SIDES || hasTerminal(side));
     }
 
@@ -98,7 +100,7 @@ final class ExposureOracle {
         Frame bay = after.withView(View.WITHOUT_BREAKERS).withPosition(command.device(), true);
         return hasTerminal(side)
                 || switch (extent) {
-                    case TERMINAL, BOTH_SIDES -> false;
+                    case TERMINAL, BOTH_LACKING, BOTH_SIDES -> false;
                     case TRAVELING ->
                         streamDisconnectorTerminals(side, Status.IN_TRAVEL)
                                 .mapToObj(node -> listComponent(world, after, node))

@@ -43,6 +43,8 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
     enum Extent {
         /** It has a terminal of the permit. */
         TERMINAL(NONE),
+        /** It has a terminal of the permit, and the other side lacks the features too. */
+        BOTH_LACKING(NONE),
         /** Each side has a terminal of the permit. If no features are lacking, each also has a supplied one. */
         BOTH_SIDES(NONE),
         /** It has a terminal of the permit, or else a traveling disconnector whose side without a source has one. */
@@ -78,14 +80,17 @@ record Exposure(View view, int lacking, int supplied, Extent extent) {
         Formula nearSide = isZone() ? HoldRule.reachesIsolatedHold(frame, frame, near, RuleScope.of(model)) : lacks;
         Formula farSide =
                 supplied == NONE ? frame.withMode(Mode.POSSIBLE).connects(near, far) : frame.reaches(far, supplied);
-        return far == IdIndex.ABSENT ? nearSide : allOf(nearSide, farSide, not(frame.connects(near, far)));
+        Formula farLacks = extent == Extent.BOTH_LACKING ? not(frame.reaches(far, lacking)) : Formula.of(true);
+        return far == IdIndex.ABSENT ? nearSide : allOf(nearSide, farSide, not(frame.connects(near, far)), farLacks);
     }
 
     /** Returns all ways in which a close can make a positive literal of the formula true, or null if they are not known. */
     static @Nullable List<Exposure> listForClose(Category category) {
         View view = category.rule() == ReasonCode.EARTH_NOT_ISOLATED ? ISOLATION : CONDUCTING;
-        Exposure island = new Exposure(view, SOURCE, EARTH);
-        Exposure earth = new Exposure(view, LIVE_SENSOR, EARTH);
+        // A side of the permit that gains an earth includes both sides of the closed device. It is not evidently
+        // live, so it has no live sensor, or no possible source and therefore none in any world.
+        Exposure island = new Exposure(view, SOURCE, EARTH, Extent.BOTH_LACKING);
+        Exposure earth = new Exposure(view, LIVE_SENSOR, EARTH, Extent.BOTH_LACKING);
         Exposure voltage = new Exposure(CONDUCTING, VOLTAGE, VOLTAGE);
         return switch (category.rule()) {
             case EARTH_BOUNDARY_LOAD -> List.of();
