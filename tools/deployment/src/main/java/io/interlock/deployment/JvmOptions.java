@@ -84,8 +84,7 @@ final class JvmOptions {
     /** A model survives while it is compiled, so a pause copies most of a young generation that the model can fill. */
     private static final int LARGE_MODEL_YOUNG_GENERATION_MB = 64;
 
-    /** Holds the models of successive updates. Without it, the heap grows in pauses that exceed the leader timeout. */
-    private static final int MAX_HEAP_RESERVE_MB = 128;
+    private static final int SMALL_MODEL_HEAP_RESERVE_MB = 128;
 
     private static final int MAX_SMALL_PROCESS_STATIONS = 10;
 
@@ -98,7 +97,7 @@ final class JvmOptions {
 
     static void writeForReplica(Path configurationFile, Deployment deployment, ModelDefinition model) {
         int targetHeapMb = computeTargetHeapMb(model);
-        int heapMb = targetHeapMb + Math.min(model.switches().size() / 300, MAX_HEAP_RESERVE_MB);
+        int heapMb = targetHeapMb + computeHeapReserveMb(model);
         int youngGenerationMb =
                 ClusterInitializer.isLargeModel(model) ? LARGE_MODEL_YOUNG_GENERATION_MB : targetHeapMb / 4;
         writeOptions(
@@ -150,6 +149,12 @@ final class JvmOptions {
         return hosts.stream().allMatch(Host::isLoopback)
                 ? Optional.of(Math.clamp(compilerThreadCount, MIN_COMPILER_THREADS, MAX_COMPILER_THREADS))
                 : Optional.empty();
+    }
+
+    /** Holds the models of successive updates. Without it, the heap grows in long pauses, or G1 marks continuously. */
+    private static int computeHeapReserveMb(ModelDefinition model) {
+        int switchCount = model.switches().size();
+        return Math.max(Math.min(switchCount / 300, SMALL_MODEL_HEAP_RESERVE_MB), switchCount / 600);
     }
 
     private static int computeTargetHeapMb(ModelDefinition model) {
