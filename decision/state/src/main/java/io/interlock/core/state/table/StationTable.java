@@ -79,7 +79,10 @@ public final class StationTable {
                 streams.stream().map(stream -> stream.getStatus(logTimeMs)).toArray(Status[]::new);
         StationTable table = new StationTable(grid, new StreamArray(streams), statuses, reportedCodes);
         for (int point = 0; point < reportedCodes.length; point++) {
-            grid.getTopology().setReading(point, table.computeEffectiveReading(point));
+            Reading reading = table.computeEffectiveReading(point);
+            if (reading != grid.getTopology().getReading(point)) {
+                grid.getTopology().setReading(point, reading);
+            }
         }
         return table;
     }
