@@ -41,6 +41,9 @@ final class HardRequests {
 
     /** Workers that apply a backlog of telemetry start no search, and most offloaded requests need none. */
     private static final long MAX_OFFLOAD_WAIT_MS = 20;
+    /** About 40 ms. Checking all proofs of an unfinished search can take ten times that, and rarely decides the request. */
+    private static final int UNFINISHED_SEARCH_STEP_LIMIT = 160_000;
+
     /** A search is repeated if the state has changed under its results. */
     private static final int MAX_SEARCH_COUNT = 4;
 
@@ -69,6 +72,7 @@ final class HardRequests {
         Cancellable startTimeout = () -> {};
         int searchCount;
         volatile boolean hasStarted;
+        volatile boolean hasEnded;
 
         Search(QueuedRequest request) {
             this.request = request;
@@ -192,6 +196,7 @@ final class HardRequests {
         Search search = queue.takeNextSearch();
         if (search != null) {
             workers.submitTask(state -> runSearch(search, state), () -> {
+                search.hasEnded = true;
                 queue.removeRunningSearch(search);
                 endedSearches.add(search);
                 context.getLoop().execute(passScheduler);
@@ -219,7 +224,11 @@ final class HardRequests {
     }
 
     private boolean tryAnswering(Search search, boolean isLast) {
-        boolean isAnswered = decider.test(search.request, SearchAttempt.withHints(search.hints, isLast));
+        SearchAttempt attempt =
+                isLast && !search.hasEnded && !search.request.priority().isUrgent()
+                        ? SearchAttempt.createLimitedLast(search.hints, UNFINISHED_SEARCH_STEP_LIMIT)
+                        : SearchAttempt.withHints(search.hints, isLast);
+        boolean isAnswered = decider.test(search.request, attempt);
         if (isAnswered) {
             endSearch(search);
             searchBySubmission.remove(search.request.submission());

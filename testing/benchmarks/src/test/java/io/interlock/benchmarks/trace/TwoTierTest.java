@@ -1,5 +1,6 @@
 package io.interlock.benchmarks.trace;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.interlock.benchmarks.check.Grids;
@@ -14,6 +15,7 @@ import io.interlock.core.prover.topology.TopologyState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,6 +55,35 @@ class TwoTierTest {
         }
 
         assertThat(validatedCount).isPositive().isGreaterThan(hardCount / 2);
+    }
+
+    @Test
+    void limitedLastAttemptSkipsTheRemainingHintsAndStaysSound() throws IOException {
+        Trace trace = Trace.readFile(Path.of("traces", "half-silent-crowded" + Trace.FILE_SUFFIX), null);
+        TopologyState state = Grids.createNormalState(trace.model());
+        int shortenedCount = 0;
+        for (Trace.Event event : trace.events()) {
+            if (event instanceof Trace.Change change) {
+                change.action().accept(state);
+            } else if (event instanceof Trace.Request request
+                    && request.command().isClose()) {
+                SearchHints hints = new SearchHints();
+                hints.recordSearches(state.getWorkspace(), () -> decideRequest(state, request));
+                long firstStep = state.getWorkMeter().getStepCount();
+                Verdict complete = requireNonNull(SearchAttempt.withHints(hints, true)
+                        .runCheck(state.getWorkspace(), () -> decideRequest(state, request)));
+                long middleStep = state.getWorkMeter().getStepCount();
+                Verdict limited = requireNonNull(SearchAttempt.createLimitedLast(hints, 300)
+                        .runCheck(state.getWorkspace(), () -> decideRequest(state, request)));
+                if (complete.approval() == null) {
+                    assertThat(limited.approval()).isNull();
+                } else if (limited.approval() == null) {
+                    assertThat(limited.reasons()).isNotEmpty().allMatch(Reason::undecided);
+                    shortenedCount += state.getWorkMeter().getStepCount() - middleStep < middleStep - firstStep ? 1 : 0;
+                }
+            }
+        }
+        assertThat(shortenedCount).isPositive();
     }
 
     private static void assertAgreement(Command command, Verdict actual, Verdict expected) {

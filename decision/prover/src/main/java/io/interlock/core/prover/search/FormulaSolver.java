@@ -14,4 +14,9 @@ interface FormulaSolver {
     };
 
     Solution solveFormula(Formula formula, Bounds bounds, Budget budget);
+
+    /** Returns the count of the work meter after which this solver decides nothing. */
+    default long getLastStep() {
+        return Long.MAX_VALUE;
+    }
 }

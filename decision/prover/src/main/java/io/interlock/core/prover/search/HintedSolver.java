@@ -19,6 +19,7 @@ final class HintedSolver implements FormulaSolver {
     private final SearchHints hints;
     private final boolean acceptsUndecided;
     private final Object2IntOpenHashMap<SearchHints.Key> useCounts = new Object2IntOpenHashMap<>();
+    private final long lastStep;
     private long remainingSteps;
 
     /** Aborts a check that needs newer hints. */
@@ -32,6 +33,12 @@ final class HintedSolver implements FormulaSolver {
 
     /** Unless {@code acceptsUndecided}, a search that needs more than the {@code allowedSteps} aborts the check. */
     HintedSolver(SearchHints hints, long allowedSteps, boolean acceptsUndecided) {
+        this(hints, allowedSteps, acceptsUndecided, Long.MAX_VALUE);
+    }
+
+    /** Once the work meter has passed {@code lastStep}, every further formula is undecided. */
+    HintedSolver(SearchHints hints, long allowedSteps, boolean acceptsUndecided, long lastStep) {
+        this.lastStep = lastStep;
         this.hints = hints;
         this.acceptsUndecided = acceptsUndecided;
         remainingSteps = allowedSteps;
@@ -43,6 +50,9 @@ final class HintedSolver implements FormulaSolver {
             throw new MissingHintException();
         }
         Workspace workspace = budget.getWorkspace();
+        if (workspace.isSolverExhausted()) {
+            return new Solution.Undecided();
+        }
         Facts facts = bounds.getWorlds().getFacts();
         SearchHints.Key key = SearchHints.Key.of(formula, facts);
         var occurrence = new SearchHints.Occurrence(facts.getModel(), key, useCounts.addTo(key, 1));
@@ -61,6 +71,11 @@ final class HintedSolver implements FormulaSolver {
             throw new MissingHintException();
         }
         return solution;
+    }
+
+    @Override
+    public long getLastStep() {
+        return lastStep;
     }
 
     /** Returns null if {@code hint} is not true of {@code formula}. A failed search is repeated only with a far larger budget. */

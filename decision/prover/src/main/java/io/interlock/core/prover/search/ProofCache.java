@@ -139,7 +139,7 @@ public final class ProofCache {
         public List<Step> findProof(Claim claim) {
             offered = CachedProof.NONE;
             // The renewal of a permit's support does not belong to this command.
-            if (claim.kind() == Claim.Kind.PERMIT_PASSES) {
+            if (claim.kind() == Claim.Kind.PERMIT_PASSES || search.isExhausted()) {
                 return search.findProof(claim);
             }
             if (!isRetry) {

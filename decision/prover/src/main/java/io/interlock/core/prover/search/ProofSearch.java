@@ -169,7 +169,7 @@ public final class ProofSearch implements Prover {
         if (conflict.rule() != ReasonCode.TAGGED
                 || command.isClose()
                 || command.isEarthingSwitch()
-                || remainingConflictSteps <= 0
+                || !canSearchConflicts()
                 || earlySolutions.containsKey(conflict)) {
             return 0;
         }
@@ -183,7 +183,16 @@ public final class ProofSearch implements Prover {
     /** After an undecided conflict, the search continues for a certain one. */
     @Override
     public boolean endsSearch(Claim conflict) {
-        return getSolution(conflict) instanceof Solution.Witness || remainingConflictSteps <= 0;
+        return getSolution(conflict) instanceof Solution.Witness || !canSearchConflicts();
+    }
+
+    private boolean canSearchConflicts() {
+        return remainingConflictSteps > 0 && !isExhausted();
+    }
+
+    /** Returns whether the attempt may no longer search or offer a proof. */
+    boolean isExhausted() {
+        return workspace.isSolverExhausted();
     }
 
     /** Returns the result for a claim that the kernel has asked about. */
@@ -326,11 +335,13 @@ public final class ProofSearch implements Prover {
             return new Solution.Undecided();
         }
 
+        long optionalSteps =
+                workspace.undecidedPermits.containsClaim(claim) ? OPTIONAL_SEARCH_STEPS : SHORT_SEARCH_STEPS;
         Budget budget = new Budget(
                 workspace,
                 claim.kind() == Claim.Kind.NO_CONFLICT
                         ? Math.max(remainingConflictSteps / 4, stepLimit / 256)
-                        : Math.min(remainingConflictSteps, SHORT_SEARCH_STEPS));
+                        : Math.min(remainingConflictSteps, optionalSteps));
         if (claim.kind() == Claim.Kind.NO_CONFLICT
                 && lastViolation != null
                 && Rules.getRule(claim.rule()).isDefinedOnOneWorld()) {
@@ -345,6 +356,11 @@ public final class ProofSearch implements Prover {
         Solution known = earlySolutions.remove(claim);
         Solution solution = known != null ? known : solveWithin(claim.formula(), claim.facts(), budget);
         remainingConflictSteps -= budget.getUsedSteps();
+        if (claim.kind() == Claim.Kind.PERMIT_STILL_PASSES
+                && solution instanceof Solution.Undecided
+                && budget.getUsedSteps() >= SHORT_SEARCH_STEPS) {
+            workspace.undecidedPermits.addClaim(claim);
+        }
         return solution;
     }
 

@@ -12,19 +12,26 @@ public final class SearchAttempt {
     private static final long OUTDATED_HINT_STEP_LIMIT = 10_000;
 
     /** Limits all work, that of the kernel and the texts included. */
-    public static final SearchAttempt FIRST = new SearchAttempt(null, false);
+    public static final SearchAttempt FIRST = new SearchAttempt(null, false, Integer.MAX_VALUE);
 
     private final @Nullable SearchHints hints;
     private final boolean isLast;
+    private final int totalStepLimit;
 
-    private SearchAttempt(@Nullable SearchHints hints, boolean isLast) {
+    private SearchAttempt(@Nullable SearchHints hints, boolean isLast, int totalStepLimit) {
+        this.totalStepLimit = totalStepLimit;
         this.hints = hints;
         this.isLast = isLast;
     }
 
     /** Limits only the searches that {@code hints} do not answer. If {@code isLast}, those may stay undecided. */
     public static SearchAttempt withHints(SearchHints hints, boolean isLast) {
-        return new SearchAttempt(hints, isLast);
+        return new SearchAttempt(hints, isLast, Integer.MAX_VALUE);
+    }
+
+    /** Returns a last attempt that leaves every claim undecided once all its work exceeds {@code totalStepLimit}. */
+    public static SearchAttempt createLimitedLast(SearchHints hints, int totalStepLimit) {
+        return new SearchAttempt(hints, true, totalStepLimit);
     }
 
     /** Returns the result of {@code check} on {@code workspace}, or null if it needs a worker. Never null in a last attempt. */
@@ -33,7 +40,11 @@ public final class SearchAttempt {
             return hints == null
                     ? workspace.getWorkMeter().runWithin(STEP_LIMIT, check)
                     : workspace.runWith(
-                            new HintedSolver(hints, isLast ? STEP_LIMIT : OUTDATED_HINT_STEP_LIMIT, isLast),
+                            new HintedSolver(
+                                    hints,
+                                    isLast ? STEP_LIMIT : OUTDATED_HINT_STEP_LIMIT,
+                                    isLast,
+                                    workspace.getStepCount() + totalStepLimit),
                             Long.MAX_VALUE,
                             check);
         } catch (WorkMeter.LimitExceededException | HintedSolver.MissingHintException e) {

@@ -14,6 +14,7 @@ public final class Workspace {
     final ArrayPool pool = new ArrayPool();
     final IslandCache islands = new IslandCache();
     final HoldViolationCache holdViolations = new HoldViolationCache();
+    final UndecidedPermitCache undecidedPermits = new UndecidedPermitCache();
 
     private final Traversal traversal;
     private final EarthIndex earthIndex;
@@ -45,6 +46,10 @@ public final class Workspace {
 
     WorkMeter getWorkMeter() {
         return meter;
+    }
+
+    boolean isSolverExhausted() {
+        return getStepCount() > solver.getLastStep();
     }
 
     FormulaSolver getSolver() {
