@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the alarms that need a coloring of the whole grid, and those that have returned to normal. The leader runs it
- * periodically on a copy of the state and logs the result, so that applying a reading stays O(1). An unknown reading
+ * periodically on a worker's state and logs the result, so that applying a reading stays O(1). An unknown reading
  * neither raises nor ends an alarm of the grid.
  */
 public final class GridScanner {

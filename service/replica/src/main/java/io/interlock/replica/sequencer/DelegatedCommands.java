@@ -90,10 +90,13 @@ final class DelegatedCommands {
         refusalCount = 0;
     }
 
+    boolean hasWorkers() {
+        return !workers.isEmpty();
+    }
+
     /** Returns whether {@link #tryDelegate} can succeed for {@code request}. */
     boolean canDelegate(QueuedRequest request) {
-        return !workers.isEmpty()
-                && RefusalDecider.isEligible(request.submission().request());
+        return hasWorkers() && RefusalDecider.isEligible(request.submission().request());
     }
 
     /**

@@ -295,7 +295,9 @@ public final class Sequencer {
     private void startDecision(QueuedRequest request) {
         long nowMs = speculative.readLogTimeMs();
         if (offloadPolicy.shouldOffload(
-                        request.submission().request(), context.getLoop().getMonotonicTimeNs())
+                        request.submission().request(),
+                        delegatedCommands.hasWorkers(),
+                        context.getLoop().getMonotonicTimeNs())
                 && hardRequests.hasSpareCapacity(request.priority())) {
             context.metrics().offloadedRequests().increment();
             hardRequests.offloadRequest(request, nowMs);
