@@ -125,6 +125,11 @@ final class DelegatedCommands {
         return repetitions != null && repetitions.add(request);
     }
 
+    /** Returns whether no worker can take a command until one has ended its batch, which schedules a pass. */
+    boolean areWorkersFull() {
+        return !delegations.isEmpty() && selectWorker() == null;
+    }
+
     boolean hasReturnedRequest() {
         while (!delegations.isEmpty() && delegations.element().result().isDone()) {
             if (delegations.element().result().join().content() instanceof EntryContent.Tick) {

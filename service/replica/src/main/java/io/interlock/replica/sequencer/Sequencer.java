@@ -263,7 +263,7 @@ public final class Sequencer {
     private boolean canDecideRequest() {
         return hardRequests.hasPendingAttempt()
                 || delegatedCommands.hasReturnedRequest()
-                || (!queue.isEmpty() && !pipeline.isFull());
+                || (!queue.isEmpty() && !pipeline.isFull() && !delegatedCommands.areWorkersFull());
     }
 
     /** Shedding only at a user's turn would let the backlog of a user with several requests in each round grow. */
