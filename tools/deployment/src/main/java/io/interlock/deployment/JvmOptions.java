@@ -81,6 +81,9 @@ final class JvmOptions {
 
     private static final int MAX_YOUNG_GENERATION_MB = 256;
 
+    /** With half of this, pauses take a fifth of the time of a saturated leader. See journal/capacity.md. */
+    private static final int SMALL_MODEL_YOUNG_GENERATION_MB = 190;
+
     /** A model survives while it is compiled, so a pause copies most of a young generation that the model can fill. */
     private static final int LARGE_MODEL_YOUNG_GENERATION_MB = 64;
 
@@ -98,8 +101,9 @@ final class JvmOptions {
     static void writeForReplica(Path configurationFile, Deployment deployment, ModelDefinition model) {
         int targetHeapMb = computeTargetHeapMb(model);
         int heapMb = targetHeapMb + computeHeapReserveMb(model);
-        int youngGenerationMb =
-                ClusterInitializer.isLargeModel(model) ? LARGE_MODEL_YOUNG_GENERATION_MB : targetHeapMb / 4;
+        int youngGenerationMb = ClusterInitializer.isLargeModel(model)
+                ? LARGE_MODEL_YOUNG_GENERATION_MB
+                : Math.min(targetHeapMb / 2, SMALL_MODEL_YOUNG_GENERATION_MB);
         writeOptions(
                 configurationFile,
                 COLLECTOR_OPTIONS
