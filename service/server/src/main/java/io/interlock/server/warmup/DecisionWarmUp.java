@@ -52,6 +52,9 @@ final class DecisionWarmUp {
     /** The storm is confined to this many stations, so that its permits, holds and silent stations interact. */
     private static final int MAX_STATION_COUNT = 100;
 
+    /** These stations warm up the tracking of movements. They lie outside the storm, whose permits their trips would void. */
+    private static final int MAX_TRIPPING_STATION_COUNT = 400;
+
     /** The limit on issued permits, on moving devices and on holds. */
     private static final int MAX_QUEUE_LENGTH = 60;
 
@@ -125,6 +128,10 @@ final class DecisionWarmUp {
         }
         if (drawOneIn(COMMANDS_PER_SENSOR_UPDATE)) {
             field.updateSensors();
+        }
+        int stationCount = Math.min(model.getStations().size(), MAX_STATION_COUNT + MAX_TRIPPING_STATION_COUNT);
+        if (stationCount > MAX_STATION_COUNT) {
+            field.cycleBreakers(random.nextInt(MAX_STATION_COUNT, stationCount));
         }
     }
 

@@ -16,9 +16,11 @@ import io.interlock.core.kernel.logic.View;
 import io.interlock.core.model.Action;
 import io.interlock.core.model.GridModel;
 import io.interlock.core.model.Position;
+import io.interlock.core.model.SwitchKind;
 import io.interlock.core.prover.topology.ComponentLabels;
 import io.interlock.core.state.Decider;
 import io.interlock.core.state.InterlockState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -64,6 +66,23 @@ final class WarmUpField {
         if (values[point] != value) {
             reportChange(point, value, null);
         }
+    }
+
+    /** Reports a trip and a reclosing of each closed breaker of {@code station}, which must be linked. */
+    void cycleBreakers(int station) {
+        List<PointChange> changes = new ArrayList<>();
+        model.getStationPoints(station)
+                .intStream()
+                .filter(point -> values[point] == PointValue.CLOSED && model.getSwitchKind(point) == SwitchKind.BREAKER)
+                .forEach(breaker -> {
+                    for (PointValue value : List.of(PointValue.OPEN, PointValue.CLOSED)) {
+                        changes.add(new PointChange(
+                                sequences[station] + changes.size() + 1,
+                                model.getPoints().getId(breaker),
+                                value));
+                    }
+                });
+        sendReport(station, null, changes, List.of());
     }
 
     void startMovement(Permit permit) {
