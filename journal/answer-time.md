@@ -77,3 +77,40 @@ that holds the compiled model would be the next steps. Replaying before the elec
 
 **A kill soon after a model update** is the slowest restart. The first term began 0.9 to 1.7 s after the ports had opened in ten restarts on 12 cores,
 but after 2.5 and 4.3 s in the two that followed a proposal within 3 s. A profile of such a start shows a second model being compiled.
+
+## Leader failures on replicas with four cores
+
+The fault check's restoration ran on separate virtual machines, as in [its failed run](fault-harness.md#c7aa5ee6-on-separate-machines), with a fault every 20 or 25 s.
+So most successors had run for under a minute. Faults were signals; *dark* is a pause followed by a kill. Cells give the slowest answer of any client, SCADA included, in ms.
+
+| Build | Dark | Kill | Pause | Late answers outside the kill of all replicas, of about 29,000 |
+| --- | --- | --- | --- | --- |
+| 2c8da896, under a profiler | 185, 204, 204, **322** | | 173 | 12 |
+| 2c8da896 | 197, 127 | **782**, 187 | 175, 185 | 187 |
+| The same with C2 under `SCHED_IDLE` | **267**, 135 | 233, 134 | 157, 198 | 2 |
+| 889c8841 | 201, 133 | **711**, 196 | 201, 226 | 32 |
+| 889c8841, 10 ms added to all that replicas send | | **325**, **257**, 238 | **321**, **460**, **321** | 31 |
+
+In the last row the Java client alone had 256, 245 and 199 ms through the kills, and 258, 310 and 230 through the pauses. The second row has no safety verdict,
+because our script wiped the replicas before their export. A first run under `SCHED_IDLE` is omitted, because its script injected overlapping faults.
+
+- **A search started again at the new leader.** We attribute the 322 ms to that: the request was sent 47 ms before the fault, and the successor's workers then searched. The 150 ms now count from the admission
+  at the forwarding replica. A simulated test covers it; the runs above do not isolate it. The price is a shorter search, and so possibly an undecided refusal.
+- **The last attempt** took over 50 ms after a search that had timed out, which made two undecided refusals late without a fault.
+- **The successor waits for a core.** Detection took 40 to 65 ms, and it led after 60 to 110. In the next 400 ms its state thread ran for 90 to 110 ms and waited in the run queue for 65 to 90,
+  while C2 ran for 190 to 470 despite its niceness. The consensus, HTTP and log threads waited likewise. In the 782 ms the state thread ran for 160 and waited for 123, and the host took 8% of that machine over the run. In the 711 ms it ran for 243 and waited for 134. **This is not fixed.**
+
+Under `SCHED_IDLE` the state threads waited 0.55 to 0.92 times as long as they ran, against 0.85 to 1.30. That is one run, with an election without a fault, as the second row had too.
+A starved compiler thread can delay a safepoint, and we did not test a saturated machine, so it is not in the product. It is the next thing to try.
+
+**After a kill of all replicas,** 97% of the reporting stations were fresh 4.6, 4.2, 4.4, 3.8 and 5.4 s from the launch, in the order of the rows. In the first:
+
+| Step | Seconds from the launch | CPU time of the later leader |
+| --- | --- | --- |
+| HTTP ports open | 2.3, 2.9, 3.6 | 2.2 s in collector threads, presumably touching the heap; 1.4 s for the snapshot, model and TLS; 1.2 s on the main thread |
+| Election, which needs all three | 3.5 | |
+| The log is replayed | 4.5 | 0.4 s |
+| Stations are fresh | 4.6 | |
+
+The compilers used another 5.4 s in the first 4 s, and only a tenth of the cores was idle. Without them, that work needs about 1.5 s on four cores. The slowest replica sets the pace,
+and no single step could save the missing second, so nothing was changed.

@@ -438,7 +438,7 @@ The run made 63,987 decisions, and `audit verify` replayed all of them on each r
 The harness reported six more violations, none of them a wrong answer:
 
 - Five `SECTION_CHANGE` cases name one chattering contact at a `CACHED_REPLIES` station. The replayed states show it unknown from 5.4 s before the
-  first issue until the last dispatch, when its last known value was 66.4 s old. This is the false positive above, which is still not fixed.
+  first issue until the last dispatch, when its last known value was 66.4 s old. This is the false positive above.
 - One `OPENING_EXCEPTION` case is a SCADA opening, refused as `UNDELIVERABLE` during a handover 0.6 s after the gateway's partition healed. The harness
   did not know of that fault. The breaker was already open.
 
@@ -446,3 +446,13 @@ Two disconnectors moved under load because a breaker reclosed 1.3 and 1.9 s afte
 
 Two rehearsals of bf178e99 with all processes on 2 cores failed `ANSWER_TIME` and `PROGRESS`. With 12 stations the storm's 1,000 tags left no
 command to permit, which also failed `NO_CRASH`. With 60 stations 73% of the answers were late. Neither violated a safety promise.
+
+## The two false positives
+
+**`SECTION_CHANGE`.** The same seed reported the same contact again, three times. It toggles every 694 ms at a station that replies with the previous value for 700 ms, so
+no reply confirms a position, and unknown to unknown changes no version. At `CACHED_REPLIES` and `BATCHED_REPLIES` stations the check now requires a recorded reply that confirms a known value.
+On that record it keeps 569 of 573 cases, and reports none. Only a scripted test covers `BATCHED_REPLIES`.
+
+**`OPENING_EXCEPTION`** accepts a takeover's refusal only after a fault, and an attached cluster had no fault times. Our first replacement accepted any new connection of the station.
+A second reader found that this also excuses a link lost without a fault. The user now lists faults in `faults.jsonl` in the record directory, and the rule is that of a local cluster.
+We did not reproduce the gateway's partition; scripted tests cover the rule.

@@ -56,4 +56,35 @@ On 32 cores, 29728dbf passes in both orders at the default rate: none of 41,519 
 
 After the work on speed, ac27aa53 failed on 16 cores beside simulation runs: 2,198 of 18,429 requests failed, and the load ended before the upgrade.
 A second run had 32 cores and `LOAD_SECONDS=240`. Replicas first, none of 27,675 requests failed, the slowest took 105 ms, and the audits and restores passed.
-**Gateways first, 10 of 27,692 failed** and 331 took over 250 ms, without an accident or mismatch. We did not find out which release led then. This is open.
+**Gateways first, 10 of 27,692 failed** and 331 took over 250 ms, without an accident or mismatch.
+
+## Which release fails the requests
+
+Request ids are consecutive, so those missing from `audit export` date each failure. All runs had the default rate, on 32 cores beside builds and tests.
+
+**A leader of 2.0.0 is saturated by the flood.** All ten failures above fell into its terms, and seven preceded the first upgrade of any process.
+It decodes both gateways' batches on its state thread, and gives requests 1 ms in each pass. We suspected the new gateways, because that thread's
+share rose from 75 to 90% in one run. A control changed only the gateways of a 2.0.0 cluster, back and forth. The thread was 93, 94 and 92% busy with the old
+ones, and 94 and 97% with the new; 32 of 11,317 requests failed. A new release cannot mend that leader. The check still counts its failures.
+
+**The rise from format level 1 overloads the new release.** Both runs from 1.0.0 failed only 2 to 9 s after it, with under 10% of the machine idle.
+It starts the tracking of movements on every copy of the state, in code that C2 has not compiled. The workers' CPU time more than doubles for good.
+`DecisionWarmUp` now trips and recloses the breakers of one station after each command. Shorter runs of only the replicas' upgrade, alternately:
+
+| In the 8 s after the rise | Without | With | Without | With |
+| --- | --- | --- | --- | --- |
+| C2 of one replica, CPU seconds | 12.8 | 8.7 | 7.4 | 5.0 |
+| Its workers | 8.6 | 9.2 | 12.6 | 8.3 |
+| Idle share of the machine, % | 7 | 28 | 17 | 44 |
+| Whole run: failed; slowest answer, ms | 9; failed | 0; 141 | 0; 228 | 0; 147 |
+
+Other work on the machine differed too, so the gain is likely but not isolated.
+
+| From | Build | Order | Failed requests of about 20,700 |
+| --- | --- | --- | --- |
+| 1.0.0 | 2c8da896 | gateways first; replicas first | **44**; **14**, after the rise. Audits and restores passed |
+| 2.0.0 | 2c8da896 | gateways first; replicas first | 0; **85**, all under leaders of 2.0.0. Audits and restores passed |
+| 3.0.0 | 7b321d60 with that warm-up | gateways first | 0; the slowest took 52 ms. Audits and restores passed |
+| 1.0.0 | The same | replicas first | 0; the slowest took 294 ms |
+
+A first run from 3.0.0 timed out, because the check recognized an upgraded leader by `upgradeBlockers`, which is empty between releases with one level.
