@@ -54,4 +54,4 @@ We had expected wake-ups of other threads to be the largest cost besides decidin
 
 20,000 decisions a second leave 50 us for each. With a third of them permitted, the state thread would have 150 us for a permit, its cancellation and two delegations.
 It now needs about twice that. Collector pauses take 14% of the time, because the leader allocates 1.5 GB/s. Of a permit's second check, its own rules take 30%, conflicts
-33% and its basis 9%. The next step is to hand over the worker's supports, so that the state thread only compares them. That adds to the kernel.
+33% and its basis 9%. The next step is to hand over the worker's supports, so that the state thread only compares them. That adds to the kernel, and [came later](capacity.md).
