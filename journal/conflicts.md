@@ -234,5 +234,5 @@ proof skips its own. A later rule then found another violating world, in three w
 
 In one of the last two networks, a conflict's search ends just beyond its step limit or just within it, so an undecided conflict is listed or not. In the other,
 two unknown devices are named in another order; we did not trace that. In a large grid, the text can also depend on earlier requests through the limit of
-64 visits, cached large worlds and a worker's hints. The blackout's worst request takes 2.2% more steps.
+64 visits, cached large worlds, the `UndecidedPermitCache` and a worker's hints. The blackout's worst request takes 2.2% more steps.
 We had first suspected the choice of unit disjunctions, which changed none of the failures.

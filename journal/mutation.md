@@ -83,6 +83,7 @@ requires that of every row, so it detects any emptied row, and any needless one.
 | 54 networks, units of 8, PIT's default timeout | Five of six shards ended in 9 minutes. 48 mutants counted as detected by a timeout, even changed hash codes |
 | One JVM for each mutant, so that static tables are mutated too | A minute a mutant, and useless: PIT runs the tests once before it installs a mutant |
 | Units of 16, a timeout of 20 s plus three times the test's duration | 11 minutes on four machines of 8 cores: 1,312 of 1,440 detected, 5 of them by an endless loop |
+| The same on 7b321d60, whose kernel is that of 3.1.0, with all tests below | 1,347 of 1,462 detected, 5 of them by a timeout. 115 survive, and all are covered |
 
 Earlier runs used the default timeout, so they probably overstate the detected mutants. PIT cannot judge code that runs only in a static
 initializer; tests call `Category.listAll` and the lists of `Exposure` directly, and `ModeTest` checks the table of requirements.
@@ -96,9 +97,12 @@ initializer; tests call `Category.listAll` and the lists of `Exposure` directly,
 | `KernelTest` | An opening's own supports prove its obligations |
 | `KernelComponentTest` | A support is filed under another rule; a substitution changes the tags of node 0; a load stays held; retained readings are lost in a copy or a list; the gain of a universal quantifier; `BYPASS_REMOVAL` as a rule on one world |
 
-None of these tests found a defect in the unmutated kernel.
+None of these tests found a defect in the unmutated kernel. On 7b321d60, `ExposureRowsTest` also passed on 300,000 networks, and the comparison
+of verdicts with the oracle on 720,000 commands in 30,000 new ones.
 
 ### Survivors that cannot
+
+These are the 115, classified by reading.
 
 | Where | Mutation | Why no permit widens |
 | --- | --- | --- |
@@ -107,6 +111,7 @@ None of these tests found a defect in the unmutated kernel.
 | `ConflictCheck` | The order of near permits; the deferral of a condition | Each question is asked until one refuses |
 | `ConflictCheck`, `ClaimChecker`, `ExposedRegions`, `Exposure.defineSides`, `Obligation`, `Domain` | A lemma or a separation fails; a condition counts; a region is unbounded or has another limit; more groups, obligations or elements | More proofs are required |
 | `PermitIndex`, `Kernel`, `Support` | Supports are stored, renewed, evicted or filed more or less often | A permit without a watched support is listed as unproven |
+| `RuleCheck.reuseCheck`, `Support.ofExactReads`, `ClaimChecker.findSupport` | An earlier check is not reused; a permit gets no support | A proof is required instead |
 | `Traversal` | The order of a search; when its numbers are cleared; an edge is read twice | The region is the same |
 | `Facts`, `WorldSet`, `NetworkState` | A shortcut is skipped; a list is longer or null; more changes are replayed | The result is equal, or a cut is rejected |
 | `ProofChecker`, `Prover` | Depth or steps are miscounted; fewer required literals; a retry; a longer list of conflicts | They limit work, or reject a proof |
@@ -114,8 +119,8 @@ None of these tests found a defect in the unmutated kernel.
 
 ### The size of the kernel
 
-Work limits and the storage of supports moved to the prover, which took the kernel from 2,928 to 2,877 lines with the same work. The kernel now
-checks the model, command and formula of each cached entry. No survivor was dead code: nearly all lie in shortcuts that must be trusted, because they skip
+Work limits and the storage of supports moved to the prover, which took the kernel from 2,928 to 2,877 lines with the same work. The reuse of a worker's
+check and a narrower exposure brought it back to 2,930. The kernel now checks the model, command and formula of each cached entry. No survivor was dead code: nearly all lie in shortcuts that must be trusted, because they skip
 a proof. We removed each alone, and summed the mean steps of the eight traces of 3.0.0:
 
 | Removed | Steps | Note |
