@@ -456,3 +456,55 @@ On that record it keeps 569 of 573 cases, and reports none. Only a scripted test
 **`OPENING_EXCEPTION`** accepts a takeover's refusal only after a fault, and an attached cluster had no fault times. Our first replacement accepted any new connection of the station.
 A second reader found that this also excuses a link lost without a fault. The user now lists faults in `faults.jsonl` in the record directory, and the rule is that of a local cluster.
 We did not reproduce the gateway's partition; scripted tests cover the rule.
+
+## Checks of version 3.1.0
+
+Both storm runs used c9d2e1ab, 420 stations, mixed RTU behaviors and the proxy. Each ran once, and the independent script judged it too.
+Neither gave a wrong permit or lost a decision. The counts of answers omit SCADA commands that ended without a connection, 16,458 and 12,308.
+
+### On 32 shared cores
+
+`scripts/fault-check --restoration --seed 91210 --faults 36` made 43,355 decisions, recovered within 4.26 s, and **failed** three rows:
+
+- **`OPERATING_WINDOW`**, 29 cases, is a defect that refuses openings for too long. A SCADA opening at a silent IEC 104 station was dispatched 1 s after a jump of log time.
+  The gateway had resent that station's watermark, 7.7 s old, without `clockSampleLogTimeMs`, which `ChangeStream` set only with a snapshot. `TelemetryApplier` counted the offset
+  of `excludeJump` as a gain of the station's clock, so `clockErrorMs` became 7,584. The window lasted 30.3 s instead of 22.6 s. Version 3.0.0 has the same code.
+- **`SECTION_CHANGE`**, one case, is the false positive again, at a `SLOW_LINK` station that the corrected check does not cover. The contact toggled every 321 ms,
+  and the replayed states show it unknown from the issue to the dispatch.
+- **`ANSWER_TIME`** had 19 of 18,316, with p99 67 ms and a maximum of 480 ms. The host stole 18 to 37% of the CPU time then, and 3.3% over the run.
+
+With the excused ones, 3,543 of 45,044 answers were late, and 448 of those never came:
+
+| Fault | Late answers |
+| --- | --- |
+| `BAD_DISK_SEQUENCE`, `KILL_MAJORITY`, `PAUSE_MAJORITY`, `KILL_CLUSTER`, `ISOLATE_ALL` | 863, 822, 714, 506, 318; none sent more than 4 s after healing |
+| `DELAY_SCADA_EXECUTES`, `HOLD_DISPATCHES`, `DELAY_TELEMETRY`, `PAUSE_GATEWAYS` | 110, 106, 49, 7; all but 18 were SCADA confirmations, at most 2.8 s |
+| `PARTITION_MINORITY` | 42, at most 363 ms; all of the harness's HTTP client |
+| `ISOLATE_GATEWAY`, `COMBINED`, no fault | 1, 1, 4; at most 333 ms |
+
+One disconnector moved under load after breakers had tripped 1.9 s into its travel, which is a documented limit.
+
+### On separate machines
+
+The machines had the sizes of the previous run. The options were `--restoration --seed 91217 --duration 360 --faults 8`, and `faults.jsonl` listed the planned faults.
+`audit verify` replayed all 61,047 decisions on each replica without a mismatch. Only `ANSWER_TIME` **failed**, with 1,130 of 62,833, of which 255 got no answer:
+
+| Fault | Late answers |
+| --- | --- |
+| power loss of all replicas, whose ports were open again after 6 s | 1,027; all but 6 sent within 4 s after that. No permit for 6.4 s, and then for 2.5 s |
+| power loss of the leader, three times | 11, 0 and 6, at most 394 ms |
+| pause of the leader, two partitions of the leader, partition of a follower or a gateway, clock steps of an hour | 0 |
+| none, at an election | 75, at most 608 ms |
+| none, in the first 23 s | 11, at most 504 ms |
+
+Seven elections happened without a fault, against none in the previous run. We did not find the cause. Two replicas lost up to 26% of their CPU time to their hosts
+before their first power loss, which ended the sampling. Two of the elections coincided with decisions of 254 and 185 ms.
+
+The script reported one section change that the harness accepts. A disconnector finished its travel 0.6 s after a neighbor's permit was issued. The replayed states show that
+its `STATION_WIDE_CACHE` station kept it unknown until 2 s after the dispatch.
+
+A rehearsal of 889c8841 without faults passed, with 12,717 decisions and answers within 199 ms.
+
+### Simulation
+
+Seeds 1 to 10,000 of `keepsEveryPromiseAndResumesAfterHealing` passed on c9d2e1ab, and so did 1 to 2,000 of each of the other two tests. Seeds 1 to 2,000 of all three had passed on 889c8841.
