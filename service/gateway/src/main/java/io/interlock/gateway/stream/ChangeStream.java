@@ -39,6 +39,7 @@ public final class ChangeStream {
     private long stationClockMs;
     private boolean hasWatermark;
     private boolean isWatermarkUnsent;
+    private boolean isWatermarkRepeated;
     private boolean isSnapshotRequested;
     private boolean hasPendingDeviceEnded;
     private boolean hasGap = true;
@@ -130,10 +131,16 @@ public final class ChangeStream {
         // Only a snapshot tells the replicas that a device is no longer pending. Waiting until now limits their rate.
         isSnapshotRequested |= hasPendingDeviceEnded;
         hasPendingDeviceEnded = false;
-        resendWatermark();
+        enqueueWatermark();
     }
 
+    /** Repeats the watermark, which may be old, for a new leader. */
     public synchronized void resendWatermark() {
+        isWatermarkRepeated = true;
+        enqueueWatermark();
+    }
+
+    private void enqueueWatermark() {
         isWatermarkUnsent = true;
         enqueueStream(hasGap);
     }
@@ -184,7 +191,8 @@ public final class ChangeStream {
     public synchronized boolean drainReports(LogClock clock, List<StationReport> reports) {
         boolean needsSnapshot = hasGap || isSnapshotRequested;
         // The clock of a private stream is the gateway's own, so it is known now, however old the readings are.
-        Long clockSampleLogTimeMs = needsSnapshot && header.isPrivate() ? clock.getLatestLogTimeMs() : null;
+        Long clockSampleLogTimeMs =
+                (needsSnapshot || isWatermarkRepeated) && header.isPrivate() ? clock.getLatestLogTimeMs() : null;
         Watermark watermark = isWatermarkUnsent || needsSnapshot
                 ? new Watermark(clock.getTerm(), clock.toLogTimeMs(freshAtNs), stationClockMs, clockSampleLogTimeMs)
                 : null;
@@ -222,6 +230,7 @@ public final class ChangeStream {
         hasGap = false;
         isSnapshotRequested = false;
         isWatermarkUnsent = false;
+        isWatermarkRepeated = false;
         isQueuedAsUrgent = false;
         return !isEnded;
     }
