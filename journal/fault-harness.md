@@ -508,3 +508,25 @@ A rehearsal of 889c8841 without faults passed, with 12,717 decisions and answers
 ### Simulation
 
 Seeds 1 to 10,000 of `keepsEveryPromiseAndResumesAfterHealing` passed on c9d2e1ab, and so did 1 to 2,000 of each of the other two tests. Seeds 1 to 2,000 of all three had passed on 889c8841.
+
+### After the fix of the operating window
+
+3cdd5fae sends a clock sample with a repeated watermark. The same 14,000 simulation runs passed on it.
+
+The local command ran once more with seed 91210, after a start that we stopped before its workload began, because the machine was in use.
+It made 44,172 decisions and recovered within 4.07 s. Neither checker found a wrong permit or a lost decision. `OPERATING_WINDOW` passed all 518 cases,
+but a seed does not fix the timing of processes, and we did not verify that the defect's trigger recurred. Two rows **failed**:
+
+- **`SECTION_CHANGE`**, two cases, is the same false positive at the same contact. The replayed states show it unknown from each issue to its dispatch.
+- **`ANSWER_TIME`** had 6 of 18,248, all after `KILL_MINORITY`, with p99 61 ms and a maximum of 396 ms. We did not find the cause.
+  The host stole 4.1% of the CPU time over the run, but under 10% then.
+
+With the excused ones, 3,610 of 46,005 answers were late, and 409 of those never came. Another 13,666 SCADA commands ended without a connection.
+
+| Fault | Late answers |
+| --- | --- |
+| `BAD_DISK_SEQUENCE`, `KILL_MAJORITY`, `PAUSE_MAJORITY`, `KILL_CLUSTER`, `ISOLATE_ALL` | 884, 819, 656, 388, 381 |
+| `HOLD_DISPATCHES`, `DELAY_SCADA_EXECUTES`, `DELAY_TELEMETRY`, `PAUSE_GATEWAYS` | 171, 121, 69, 19; all but 16 were SCADA confirmations |
+| `KILL_MINORITY`, `ISOLATE_LEADER`, `ONE_WAY_LEADER`, `COMBINED` | 74, 26, 1, 1; at most 454 ms |
+
+One disconnector moved under load. The harness attributes it to a trip at most 2 s before its dispatch or later, which is a documented limit.
