@@ -519,7 +519,7 @@ but a seed does not fix the timing of processes, and we did not verify that the 
 
 - **`SECTION_CHANGE`**, two cases, is the same false positive at the same contact. The replayed states show it unknown from each issue to its dispatch.
 - **`ANSWER_TIME`** had 6 of 18,248, all after `KILL_MINORITY`, with p99 61 ms and a maximum of 396 ms. We did not find the cause.
-  The host stole 4.1% of the CPU time over the run, but under 10% then.
+  The host stole 4.1% of the CPU time over the run, and 12 to 15% then.
 
 With the excused ones, 3,610 of 46,005 answers were late, and 409 of those never came. Another 13,666 SCADA commands ended without a connection.
 
