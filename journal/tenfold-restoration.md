@@ -48,6 +48,38 @@ So these runs show no gain of any single change. They do show that the threshold
 A fault in our script killed the new leader too, 19 s after the first kill. The first replica had restarted 9 s earlier, and was still
 recovering. It became the leader 8 s later with cold code, single attempts took up to 1,050 ms, and requests failed for 15 s.
 
+| Period, on 025cefeb | Requests | p50, ms | p99, ms | Over 250 ms, failures included | Failed |
+| --- | --- | --- | --- | --- | --- |
+| The whole hour | 3,401,368 | 11 | 108 | 15,733 | 11,502 |
+| The minute of the proposal and activation | 56,520 | 15 | 223 | 517 | 440 |
+| The first kill, 19 s | 18,042 | 30 | failed | 746 | 365 |
+| The second kill, 41 s | 34,058 | 45 | failed | 10,914 | about 9,790 |
+| The rest | 3,292,748 | 11 | 77 | 3,556 | 914 |
+
+Only the kills caused elections, and no replica found a mismatch. 0.013% of the decisions were undecided. 3.2% of the emergency openings were blocked, one for 336 s.
+A replica used 3.5 GiB of memory and 7.1 GiB of disk.
+
+Three runs of 80 s on c9d2e1ab, on other hosts and with seeds 9302 to 9304, each had one kill. They had a p50 of 21, 17 and 17 ms, and 1.4, 1.7 and 2.2% failed,
+mostly in the 3 s after the kill. No dispatch or emergency opening failed, but they took up to 1.4 s. The third run also had an election after a silent leader.
+
+## Accidents
+
+The simulator attributed seven accidents of the hour, and one of the short runs, to a trip or reclosure after the dispatch. **One more failed the hour's run:** a
+`DISCONNECTOR_UNDER_LOAD` in a breaker-and-a-half station. The archive shows this sequence:
+
+| Seconds | Event |
+| --- | --- |
+| 0 | The close of disconnector D1C.Q2 is dispatched. Its bypass leads through the breakers D1B, D3A and D3B |
+| 0.5 to 1.9 | Opening D1B is refused three times, because it would remove that bypass |
+| 2.3 | D3A and D3B trip, which removes the bypass |
+| 2.5 | Opening D1B is dispatched, because no bypass is left to remove |
+| 3.3 to 5.3 | D3A and D3B reclose, trip and reclose. The open D1B keeps that from restoring the bypass |
+| 5.9 | The disconnector closes under load |
+
+By our reading, each decision follows the rules, which count only a violation that a command adds, and do not anticipate a reclosure. But without the permitted
+opening, the bypass would have been back in time. Undoing the trips does not remove the accident, so the benchmark counts it. Preventing it needs a rule
+that protects a tripped bypass while its disconnector travels. We changed neither the rules nor the benchmark.
+
 ## Roofline and next bottlenecks
 
 **These hosts leave almost no room for the p99.** At 420 stations, an empty entry already has a p99 of 11 to 35 ms.
@@ -62,6 +94,7 @@ next check rebuilds the permit index in 30 to 40 ms. The committed state and the
 it drains its backlog. No single step is worth optimizing. The rehearsal's result would have to follow the log, and replace the tables at the approval.
 
 **A takeover** took 59 and 122 ms from the election to leading. The new leader copies the committed state in that time, and then builds its permit index.
+For the next 3 s the optimizing compiler takes two cores, against a third of one later. Followers probably leave the leader's code paths cold.
 
 ## Smaller grids
 
