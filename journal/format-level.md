@@ -88,3 +88,15 @@ Other work on the machine differed too, so the gain is likely but not isolated.
 | 1.0.0 | The same | replicas first | 0; the slowest took 294 ms |
 
 A first run from 3.0.0 timed out, because the check recognized an upgraded leader by `upgradeBlockers`, which is empty between releases with one level.
+
+## To 3.1.0
+
+| From | Build | Order | Failed requests | Audits and restores |
+| --- | --- | --- | --- | --- |
+| 1.0.0 | 3cdd5fae | replicas first | 0 of 20,741; the slowest took 223 ms | passed |
+| 1.0.0 | 3cdd5fae | gateways first | 0 of 20,753; 167 ms | passed |
+| 2.0.0 | c9d2e1ab | replicas first | **29** of 20,580 | passed |
+| 2.0.0 | c9d2e1ab | gateways first | **159** of 20,527 | two audits passed; we stopped the rest |
+
+In the last run, all 158 requests that the log lacks fell into terms of 2.0.0. The run before it is different: the log lacks four, all after the whole upgrade, and no answer came for 5.1 s.
+The machine's I/O wait rose from 1 to 9% then, and both gateways' polls timed out. We suspect a stalled disk, but did not confirm it.
