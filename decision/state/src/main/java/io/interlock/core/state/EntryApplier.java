@@ -58,12 +58,7 @@ final class EntryApplier {
         switch (content) {
             case EntryContent.NewTerm ignored -> {}
             case EntryContent.Tick ignored -> {}
-            case EntryContent.Upgrade upgrade -> {
-                state.formatLevel = upgrade.formatLevel();
-                state.getTables().applyUpgrade(transaction);
-                // Level 1 did not record which changes were applied after a proposal.
-                state.getProposedChanges().forEach(this::outdateProposal);
-            }
+            case EntryContent.Upgrade upgrade -> applyUpgrade(upgrade);
             case EntryContent.InitialSettings initial -> state.settings = initial.settings();
             case EntryContent.Bootstrap bootstrap -> applyBootstrap(bootstrap);
             case EntryContent.Restore restore -> {
@@ -115,6 +110,16 @@ final class EntryApplier {
         state.overrides.fireTimers(expiryLimitMs, override -> applyOverride(override.withState(endState)));
         state.proposals.fireTimers(
                 expiryLimitMs, proposal -> endProposal(proposal.change().withState(AdminChange.State.EXPIRED, null)));
+    }
+
+    /** During this entry, {@code transaction} has the old format level and {@code state} the new one. */
+    private void applyUpgrade(EntryContent.Upgrade upgrade) {
+        state.formatLevel = upgrade.formatLevel();
+        if (transaction.getFormatLevel() < 3) {
+            state.getTables().applyUpgrade(transaction);
+            // Level 1 did not record which changes were applied after a proposal.
+            state.getProposedChanges().forEach(this::outdateProposal);
+        }
     }
 
     private void applyBootstrap(EntryContent.Bootstrap bootstrap) {
