@@ -39,6 +39,9 @@ public interface ReplicaService {
     /** Returns the enabled user called {@code name}. For a known user, the future is already complete. */
     CompletableFuture<Optional<User>> findUserIgnoringCase(String name);
 
+    /** Returns a view of this service whose requests and cluster operations run only while {@code credential} is valid. */
+    ReplicaService withCredential(RequestCredential credential);
+
     /** Has the leader decide {@code submission}, and returns the reply once it is committed. It may read one key from disk. */
     CompletableFuture<Resource> submitRequest(Submission submission);
 

@@ -187,6 +187,7 @@ final class ProxyRequests {
 
     private void submitToSequencer(String user, Request request, Consumer<OperationResult> callback) {
         long nowMs = sequencer.getClock().getTimeMs(context.getLoop().getMonotonicTimeNs());
-        sequencer.submitRequest(new Submission(user, request), nowMs + OperatingTimes.DELIVERY_WINDOW_MS, callback);
+        sequencer.submitRequest(
+                new Submission(user, request), null, nowMs + OperatingTimes.DELIVERY_WINDOW_MS, callback);
     }
 }

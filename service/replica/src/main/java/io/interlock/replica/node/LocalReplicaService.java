@@ -21,6 +21,7 @@ import io.interlock.replica.Backup;
 import io.interlock.replica.QueryClass;
 import io.interlock.replica.ReplicaService;
 import io.interlock.replica.ReplicaStatus;
+import io.interlock.replica.RequestCredential;
 import io.interlock.replica.ServiceException;
 import io.interlock.replica.admission.AdmissionLimiter;
 import io.interlock.replica.admission.RequestPriority;
@@ -50,17 +51,34 @@ final class LocalReplicaService implements ReplicaService {
     private final AdmissionLimiter limiter;
     private final QueryRunner queries;
     private final ReplyBatcher replies;
+    private final RequestCredential credential;
 
     LocalReplicaService(ReplicaContext context, OperationRouter router, StatusTracker statusTracker) {
         this.context = context;
         this.router = router;
         this.statusTracker = statusTracker;
+        credential = RequestCredential.INTERNAL;
         limiter = new AdmissionLimiter(context.settings().maxPendingRequestsPerUser());
         queries = new QueryRunner(context, statusTracker);
         replies = new ReplyBatcher(context.getLoop(), context.environment().encoderExecutor());
         Gauge.builder("interlock.pending.requests", limiter::getPendingCount)
                 .description("Requests that this replica has admitted and not answered")
                 .register(context.environment().meterRegistry());
+    }
+
+    private LocalReplicaService(LocalReplicaService base, RequestCredential credential) {
+        context = base.context;
+        router = base.router;
+        statusTracker = base.statusTracker;
+        limiter = base.limiter;
+        queries = base.queries;
+        replies = base.replies;
+        this.credential = credential;
+    }
+
+    @Override
+    public ReplicaService withCredential(RequestCredential newCredential) {
+        return new LocalReplicaService(this, newCredential);
     }
 
     @Override
@@ -162,7 +180,7 @@ final class LocalReplicaService implements ReplicaService {
 
     private CompletableFuture<Resource> admitOperation(
             String user, boolean isUrgent, LeaderOperation operation, long timeoutMs) {
-        // The user was authenticated against the local state, which therefore must not miss an old revocation.
+        // Below format level 4 a remote leader gets no token, so the local state must not miss an old revocation.
         if (!statusTracker.hasRecentState()) {
             return CompletableFuture.failedFuture(ServiceException.createNoQuorum());
         }
@@ -178,11 +196,13 @@ final class LocalReplicaService implements ReplicaService {
                     ServiceException.createOverloaded("Too many requests of this user are pending"));
         }
         CompletableFuture<Resource> reply = new CompletableFuture<>();
-        long deadlineNs = context.getLoop().getMonotonicTimeNs() + MILLISECONDS.toNanos(timeoutMs);
+        long nowNs = context.getLoop().getMonotonicTimeNs();
         context.getLoop()
                 .execute(() -> router.routeOperation(
                         operation,
-                        deadlineNs,
+                        credential.tokenHash(),
+                        nowNs + MILLISECONDS.toNanos(Math.min(timeoutMs, credential.validityMs())),
+                        nowNs + MILLISECONDS.toNanos(timeoutMs),
                         result -> replies.deliverReply(() -> {
                             limiter.release(user);
                             result.completeFuture(reply);

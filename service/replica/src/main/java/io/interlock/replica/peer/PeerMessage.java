@@ -2,7 +2,9 @@ package io.interlock.replica.peer;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.interlock.core.format.SinceLevel;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message from one replica to another. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
@@ -22,8 +24,16 @@ public sealed interface PeerMessage {
      * Asks the leader of {@code term} to run {@code operation}. Any other receiver drops it.
      *
      * @param deadlineLogTimeMs the log time after which the operation must not start, however long it was in transit
+     * @param tokenHash the hash of the token that must still be valid when the operation starts, if any
      */
-    record OperationRequest(long callId, long term, long deadlineLogTimeMs, LeaderOperation operation)
+    record OperationRequest(
+            long callId,
+            long term,
+            long deadlineLogTimeMs,
+            LeaderOperation operation,
+
+            @SinceLevel(value = 4, omittable = true) @Nullable
+            String tokenHash)
             implements PeerMessage {}
 
     /**

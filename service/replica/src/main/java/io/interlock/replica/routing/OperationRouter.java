@@ -38,6 +38,8 @@ public final class OperationRouter {
 
         final long id;
         final LeaderOperation operation;
+        final @Nullable String tokenHash;
+        final long startDeadlineNs;
         final long deadlineNs;
         final Consumer<OperationResult> callback;
         long sentInTerm = NOT_SENT;
@@ -45,9 +47,17 @@ public final class OperationRouter {
         /** The number of terms in which the call was offered or sent. */
         int sendCount;
 
-        Call(long id, LeaderOperation operation, long deadlineNs, Consumer<OperationResult> callback) {
+        Call(
+                long id,
+                LeaderOperation operation,
+                @Nullable String tokenHash,
+                long startDeadlineNs,
+                long deadlineNs,
+                Consumer<OperationResult> callback) {
             this.id = id;
             this.operation = operation;
+            this.tokenHash = tokenHash;
+            this.startDeadlineNs = startDeadlineNs;
             this.deadlineNs = deadlineNs;
             this.callback = callback;
         }
@@ -61,9 +71,17 @@ public final class OperationRouter {
         this.nextCallId = firstCallId;
     }
 
-    /** Routes {@code operation}, and calls {@code callback} exactly once. */
-    public void routeOperation(LeaderOperation operation, long deadlineNs, Consumer<OperationResult> callback) {
-        Call call = new Call(nextCallId++, operation, deadlineNs, callback);
+    /**
+     * Routes {@code operation}, and calls {@code callback} exactly once, at {@code deadlineNs} at the latest. A leader starts
+     * it only until {@code startDeadlineNs}, and while the token with {@code tokenHash} is valid.
+     */
+    public void routeOperation(
+            LeaderOperation operation,
+            @Nullable String tokenHash,
+            long startDeadlineNs,
+            long deadlineNs,
+            Consumer<OperationResult> callback) {
+        Call call = new Call(nextCallId++, operation, tokenHash, startDeadlineNs, deadlineNs, callback);
         callById.put(call.id, call);
         sendCall(call);
     }
@@ -137,7 +155,11 @@ public final class OperationRouter {
 
     private OperationRequest createRequest(Call call, long logTimeMs, long nowNs) {
         return new OperationRequest(
-                call.id, term, logTimeMs + NANOSECONDS.toMillis(call.deadlineNs - nowNs), call.operation);
+                call.id,
+                term,
+                logTimeMs + NANOSECONDS.toMillis(call.startDeadlineNs - nowNs),
+                call.operation,
+                call.tokenHash);
     }
 
     private void failCall(Call call, String cause) {

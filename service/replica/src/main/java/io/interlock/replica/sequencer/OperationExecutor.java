@@ -40,11 +40,16 @@ public final class OperationExecutor {
 
     public void executeOperation(Sequencer sequencer, OperationRequest request, Consumer<OperationResult> callback) {
         ReplicatedLog log = context.environment().log();
+        // The sequencer checks the token of a request itself, after its wait in the queue.
+        if (!(request.operation() instanceof LeaderOperation.Decide) && !sequencer.isTokenValid(request.tokenHash())) {
+            sequencer.runAfterCommit(() -> callback.accept(new OperationResult.Rejected(Rejection.INVALID_TOKEN)));
+            return;
+        }
         switch (request.operation()) {
             case LeaderOperation.Decide(Submission submission) ->
                 prepareSubmission(sequencer.getSpeculativeState(), submission, rejection -> {
                     if (rejection == null) {
-                        sequencer.submitRequest(submission, request.deadlineLogTimeMs(), callback);
+                        sequencer.submitRequest(submission, request.tokenHash(), request.deadlineLogTimeMs(), callback);
                     } else {
                         callback.accept(new OperationResult.Rejected(rejection));
                     }

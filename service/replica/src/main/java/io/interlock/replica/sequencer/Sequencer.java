@@ -94,19 +94,31 @@ public final class Sequencer {
         return speculative.getState();
     }
 
-    /** Queues {@code submission}. If the term ends first, {@code callback} is never called. */
-    public void submitRequest(Submission submission, long deadlineLogTimeMs, Consumer<OperationResult> callback) {
+    /**
+     * Queues {@code submission}, which is decided only if {@link #isTokenValid} holds for {@code tokenHash} then. If the term
+     * ends first, {@code callback} is never called.
+     */
+    public void submitRequest(
+            Submission submission,
+            @Nullable String tokenHash,
+            long deadlineLogTimeMs,
+            Consumer<OperationResult> callback) {
         if (isClosed) {
             return;
         }
         RequestPriority priority =
                 RequestPriority.of(submission.request(), speculative.getState().getModel());
+        Runnable admission = () -> queueRequest(submission, tokenHash, priority, deadlineLogTimeMs, callback);
         if (priority.isUrgent()) {
-            urgentRequestGate.accept(
-                    submission.request(), () -> queueRequest(submission, priority, deadlineLogTimeMs, callback));
+            urgentRequestGate.accept(submission.request(), admission);
         } else {
-            queueRequest(submission, priority, deadlineLogTimeMs, callback);
+            admission.run();
         }
+    }
+
+    /** Returns whether {@code tokenHash} is null, or belongs to an enabled user in the speculative state. */
+    boolean isTokenValid(@Nullable String tokenHash) {
+        return tokenHash == null || speculative.getState().getUserDirectory().findUserByTokenHash(tokenHash) != null;
     }
 
     /** Lets {@code gate} delay an urgent request briefly. It must run the given task once, on the state thread. */
@@ -116,6 +128,7 @@ public final class Sequencer {
 
     private void queueRequest(
             Submission submission,
+            @Nullable String tokenHash,
             RequestPriority priority,
             long deadlineLogTimeMs,
             Consumer<OperationResult> callback) {
@@ -129,7 +142,7 @@ public final class Sequencer {
         QueuedRequest evicted = queue.add(
                 submission.user(),
                 priority,
-                new QueuedRequest(submission, priority, nowMs, deadlineLogTimeMs, callback));
+                new QueuedRequest(submission, tokenHash, priority, nowMs, deadlineLogTimeMs, callback));
         if (evicted != null) {
             shedRequest(evicted, "The leader's request queue is full");
         }
@@ -322,12 +335,14 @@ public final class Sequencer {
         return answerWithoutDeciding(request) || decideRequest(request, attempt);
     }
 
-    /** Returns whether the key of {@code request} is already used, or its deadline has passed. */
+    /** Returns whether the key of {@code request} is already used, its token is invalid, or its deadline has passed. */
     private boolean answerWithoutDeciding(QueuedRequest request) {
         ReceiptKey key = ReceiptKey.of(request.submission());
         Receipt original = key == null ? null : speculative.getRecords().findReceipt(key);
         if (original != null) {
             replayReceipt(request, original);
+        } else if (!isTokenValid(request.tokenHash())) {
+            rejectRequest(request, Rejection.INVALID_TOKEN);
         } else if (speculative.readLogTimeMs() > request.deadlineLogTimeMs()) {
             shedRequest(request, "The deadline of the request passed before the leader could decide it");
         } else {

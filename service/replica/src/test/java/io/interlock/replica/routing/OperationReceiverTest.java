@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OperationReceiverTest {
     private static final long TERM = 5;
     private static final OperationRequest REQUEST = new OperationRequest(
-            1, TERM, 1_000, new LeaderOperation.Decide(new Submission("alice", new Request.NoOperation("key"))));
+            1, TERM, 1_000, new LeaderOperation.Decide(new Submission("alice", new Request.NoOperation("key"))), null);
 
     private final OperationReceiver receiver = new OperationReceiver(TERM);
     private final List<String> executedSenderIds = new ArrayList<>();

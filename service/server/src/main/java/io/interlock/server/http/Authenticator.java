@@ -1,7 +1,10 @@
 package io.interlock.server.http;
 
+import io.interlock.core.api.Rejection;
+import io.interlock.core.api.Tokens;
 import io.interlock.core.api.User;
 import io.interlock.replica.ReplicaService;
+import io.interlock.server.http.routing.Authentication;
 import io.interlock.server.http.routing.ProblemException;
 import io.interlock.server.http.routing.Route.Access;
 import io.vertx.core.Vertx;
@@ -24,15 +27,21 @@ final class Authenticator {
         jwtVerifier = verifier;
     }
 
-    CompletableFuture<User> authenticateToken(String token, Access access) {
+    CompletableFuture<Authentication> authenticateToken(String token, Access access) {
         if (jwtVerifier != null && JwtVerifier.isJwt(token) && access != Access.USER) {
             throw new ProblemException(403, "This request needs a local token instead of a JWT");
         }
-        CompletableFuture<Optional<User>> found = jwtVerifier != null && JwtVerifier.isJwt(token)
-                ? jwtVerifier.verifyToken(token).thenCompose(this::findJwtUser)
-                : service.authenticateToken(token);
-        return found.thenApply(user -> user.orElseThrow(() ->
-                new ProblemException(401, "The token is unknown or revoked, or its user is unknown or disabled")));
+        return jwtVerifier != null && JwtVerifier.isJwt(token)
+                ? jwtVerifier
+                        .verifyToken(token)
+                        .thenCompose(jwt -> findJwtUser(jwt.user())
+                                .thenApply(user -> new Authentication(requireUser(user), null, jwt.expiry())))
+                : service.authenticateToken(token)
+                        .thenApply(user -> new Authentication(requireUser(user), Tokens.hashToken(token), null));
+    }
+
+    private static User requireUser(Optional<User> user) {
+        return user.orElseThrow(() -> new ProblemException(401, Rejection.INVALID_TOKEN.message()));
     }
 
     /** Names must match exactly, because a provider may give two people names that differ only in case. */

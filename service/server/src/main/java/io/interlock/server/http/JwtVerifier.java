@@ -18,6 +18,7 @@ import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.interlock.core.InvalidInputException;
+import io.interlock.server.http.routing.Authentication;
 import io.interlock.server.http.routing.ProblemException;
 import io.interlock.transport.Addresses;
 import java.net.MalformedURLException;
@@ -51,7 +52,7 @@ final class JwtVerifier {
                     new JOSEObjectType("application/at+jwt"),
                     null);
 
-    private record VerifiedToken(String user, Instant validUntil) {}
+    record VerifiedToken(String user, Instant expiry, Instant validUntil) {}
 
     private final SigningKeyCache signingKeys;
     private final DefaultJWTClaimsVerifier<SecurityContext> claimsVerifier;
@@ -83,11 +84,11 @@ final class JwtVerifier {
         return token.startsWith("eyJ");
     }
 
-    /** Returns the user name in {@code token}. For a recently verified token, the future is already complete. */
-    CompletableFuture<String> verifyToken(String token) {
+    /** Returns the claims of {@code token}. For a recently verified token, the future is already complete. */
+    CompletableFuture<VerifiedToken> verifyToken(String token) {
         VerifiedToken cached = cache.get(token);
         if (cached != null && Instant.now().isBefore(cached.validUntil())) {
-            return CompletableFuture.completedFuture(cached.user());
+            return CompletableFuture.completedFuture(cached);
         }
         return CompletableFuture.supplyAsync(() -> parseToken(token), workers).thenCompose(jwt -> {
             String keyId = jwt.getHeader().getKeyID();
@@ -105,7 +106,7 @@ final class JwtVerifier {
         }
     }
 
-    private String verifyAndCache(String token, SignedJWT jwt, JWKSet keys) {
+    private VerifiedToken verifyAndCache(String token, SignedJWT jwt, JWKSet keys) {
         DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
         processor.setJWSKeySelector(
                 new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, new ImmutableJWKSet<>(keys)));
@@ -117,13 +118,18 @@ final class JwtVerifier {
             if (user == null || claims.getExpirationTime() == null) {
                 throw new BadJOSEException("claim \"exp\" or \"" + userClaim + "\" is null");
             }
+            // The library's tolerance of 60 s suits "nbf" from a provider with a fast clock, but must not extend "exp".
+            Instant expiry = claims.getExpirationTime().toInstant();
+            if (!Instant.now().isBefore(expiry)) {
+                throw Authentication.createExpiryError();
+            }
             if (cache.size() >= MAX_CACHED_TOKENS) {
                 cache.clear();
             }
-            Instant validUntil = Collections.min(List.of(
-                    claims.getExpirationTime().toInstant(), Instant.now().plus(CACHE_LIFETIME)));
-            cache.put(token, new VerifiedToken(user, validUntil));
-            return user;
+            VerifiedToken verified = new VerifiedToken(
+                    user, expiry, Collections.min(List.of(expiry, Instant.now().plus(CACHE_LIFETIME))));
+            cache.put(token, verified);
+            return verified;
         } catch (ParseException | BadJOSEException | JOSEException e) {
             throw new ProblemException(401, "The JWT is invalid: " + e.getMessage());
         }

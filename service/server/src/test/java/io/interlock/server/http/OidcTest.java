@@ -93,7 +93,7 @@ class OidcTest {
                 "expired",
                         signClaims(
                                 createClaims()
-                                        .expirationTime(Date.from(Instant.now().minusSeconds(600))),
+                                        .expirationTime(Date.from(Instant.now().minusSeconds(1))),
                                 key),
                 "no expiry", signClaims(createClaims().expirationTime(null), key),
                 "unknown user", signClaims(createClaims().claim("upn", "nobody"), key),

@@ -59,20 +59,21 @@ final class ClusterRoutes {
                 Route.define(PUT, "/v1/cluster/members/{replicaId}", "Add a replica, or change its address")
                         .setAccess(Access.ADMINISTRATOR)
                         .acceptJson(MemberAddress.class)
-                        .replyWith(ReplicaStatus.class, exchange -> addMember(exchange.bindBody(MemberAddress.class))),
+                        .replyWith(ReplicaStatus.class, this::addMember),
                 Route.define(DELETE, "/v1/cluster/members/{replicaId}", "Remove a replica other than the leader")
                         .setAccess(Access.ADMINISTRATOR)
                         .replyWith(
                                 ReplicaStatus.class,
-                                exchange -> getStatusAfter(service.removeMember(exchange.getParameter("replicaId")))),
+                                exchange -> getStatusAfter(context.bindService(exchange)
+                                        .removeMember(exchange.getParameter("replicaId")))),
                 Route.define(POST, "/v1/cluster/leadership-transfer", "Move leadership to another replica")
                         .setAccess(Access.ADMINISTRATOR)
                         .addQueryParameter(
                                 "target", "The id of the new leader. Default: the most up-to-date ready voter.")
                         .replyWith(
                                 ReplicaStatus.class,
-                                exchange ->
-                                        getStatusAfter(service.transferLeadership(exchange.findParameter("target")))),
+                                exchange -> getStatusAfter(context.bindService(exchange)
+                                        .transferLeadership(exchange.findParameter("target")))),
                 Route.define(GET, "/v1/backup", "Download a backup of the state and the decision archive")
                         .setAccess(Access.ADMINISTRATOR)
                         .replyWithMedia(List.of(GZIP), this::downloadBackup));
@@ -94,13 +95,14 @@ final class ClusterRoutes {
         return supplyAsync(() -> new Content(PROMETHEUS_TEXT, Buffer.buffer(registry.scrape())), context.workers());
     }
 
-    private CompletableFuture<ReplicaStatus> addMember(MemberAddress member) {
+    private CompletableFuture<ReplicaStatus> addMember(Exchange exchange) {
+        MemberAddress member = exchange.bindBody(MemberAddress.class);
         try {
             Addresses.parse(member.address());
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException(String.valueOf(e.getMessage()), e);
         }
-        return getStatusAfter(service.addMember(member.replicaId(), member.address()));
+        return getStatusAfter(context.bindService(exchange).addMember(member.replicaId(), member.address()));
     }
 
     private CompletableFuture<ReplicaStatus> getStatusAfter(CompletableFuture<Void> operation) {

@@ -33,6 +33,8 @@ final class Downloads {
         HttpServerResponse response =
                 exchange.request().response().setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, mediaType);
         return query.get()
+                // Only the state behind the read barrier has every confirmed revocation.
+                .thenCompose(source -> exchange.authorizer().get().thenApply(ignored -> source))
                 .thenAcceptAsync(
                         source -> writeResponse(source, writer, response),
                         Thread.ofPlatform().name("download").daemon()::start)

@@ -41,7 +41,13 @@ record RouteContext(ReplicaService service, Executor workers, Downloads download
     }
 
     CompletableFuture<Resource> submitRequest(Exchange exchange, Request request) {
-        return service.submitRequest(new Submission(exchange.getUser().name(), request));
+        return bindService(exchange)
+                .submitRequest(new Submission(exchange.getUser().name(), request));
+    }
+
+    /** Returns the service for a write of {@code exchange}, whose credential the leader then checks. */
+    ReplicaService bindService(Exchange exchange) {
+        return service.withCredential(exchange.createCredential());
     }
 
     /** Runs {@code query}, which takes milliseconds, on a copy of the state. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.interlock.core.InvalidInputException;
 import io.interlock.core.api.User;
 import io.interlock.protocol.codec.Json;
+import io.interlock.replica.RequestCredential;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.DateTimeException;
@@ -24,17 +25,22 @@ import org.jspecify.annotations.Nullable;
  * An authenticated request with its complete body.
  *
  * @param parameters the path and query parameters
- * @param user null on a public route
- * @param authorizer checks the credentials again, for a response that lasts
+ * @param authentication null on a public route
+ * @param authorizer checks the credentials again, on the state that this replica has then
  */
 public record Exchange(
         HttpServerRequest request,
         Map<String, String> parameters,
-        @Nullable User user,
+        @Nullable Authentication authentication,
         Supplier<CompletableFuture<?>> authorizer,
         Buffer body) {
     public User getUser() {
-        return requireNonNull(user);
+        return requireNonNull(authentication).user();
+    }
+
+    /** Returns the credential for an operation that is submitted now. */
+    public RequestCredential createCredential() {
+        return requireNonNull(authentication).createCredential();
     }
 
     public @Nullable String findParameter(String name) {

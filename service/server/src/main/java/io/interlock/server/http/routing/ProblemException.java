@@ -21,6 +21,11 @@ public final class ProblemException extends RuntimeException {
         this.status = status;
     }
 
+    /** Returns whether {@code error} is a verdict on the request, which then had no effect. */
+    static boolean isRejection(Throwable error) {
+        return (error instanceof CompletionException ? error.getCause() : error) instanceof InvalidInputException;
+    }
+
     static Problem toProblem(Throwable error) {
         if (error instanceof CompletionException && error.getCause() != null) {
             return toProblem(error.getCause());

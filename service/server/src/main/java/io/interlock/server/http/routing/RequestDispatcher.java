@@ -39,7 +39,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
     private static final String BEARER_PREFIX = "Bearer ";
 
     private final RouteMatcher router;
-    private final BiFunction<String, Access, CompletableFuture<User>> authenticator;
+    private final BiFunction<String, Access, CompletableFuture<Authentication>> authenticator;
     private final Supplier<String> roleSupplier;
     private final HttpMetrics metrics;
     private final BodyReader bodyReader = new BodyReader();
@@ -47,7 +47,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
 
     public RequestDispatcher(
             List<Route> routes,
-            BiFunction<String, Access, CompletableFuture<User>> authenticator,
+            BiFunction<String, Access, CompletableFuture<Authentication>> authenticator,
             Supplier<String> roleSupplier,
             MeterRegistry registry) {
         this.router = new RouteMatcher(routes);
@@ -112,7 +112,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         long startNs = System.nanoTime();
         Executor eventLoop = createEventLoopExecutor();
         String header = request.getHeader(HttpHeaders.AUTHORIZATION);
-        CompletableFuture<Optional<User>> authorized = authorizeRequest(header, route);
+        CompletableFuture<Optional<Authentication>> authorized = authorizeRequest(header, route);
         Supplier<CompletableFuture<?>> authorizer = () -> authorizeRequest(header, route);
         request.pause();
         authorized
@@ -122,9 +122,11 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                                 .thenApply(
                                         body -> new Exchange(request, parameters, user.orElse(null), authorizer, body)),
                         eventLoop)
-                // Relaying a failure captures a stack trace, which must not happen on an overloaded state thread.
-                .thenCompose(
-                        exchange -> route.handler().apply(exchange).whenCompleteAsync((reply, error) -> {}, eventLoop))
+                // A client can delay its body beyond the validity of its token.
+                .thenCompose(exchange -> route.requestBody() == null
+                        ? CompletableFuture.completedFuture(exchange)
+                        : authorizer.get().thenApply(ignored -> exchange))
+                .thenComposeAsync(exchange -> runHandler(route, exchange, eventLoop), eventLoop)
                 .whenCompleteAsync(
                         (reply, error) -> {
                             HttpServerResponse response = request.response();
@@ -139,8 +141,27 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                         eventLoop);
     }
 
-    private static String identifyClient(HttpServerRequest request, Optional<User> user) {
-        return user.map(User::name)
+    /**
+     * Checks the credential again after a read, because only the state behind its barrier has every confirmed revocation.
+     * The leader checks that of a write, which may revoke its own token.
+     */
+    private static CompletableFuture<?> runHandler(Route route, Exchange exchange, Executor eventLoop) {
+        CompletableFuture<?> result = route.handler().apply(exchange);
+        // Relaying a failure captures a stack trace, which must not happen on an overloaded state thread.
+        return result.handleAsync(
+                        (reply, error) -> error == null
+                                ? reply instanceof Content || route.method().equals(HttpMethod.GET)
+                                : ProblemException.isRejection(error),
+                        eventLoop)
+                .thenCompose(isRead -> isRead && !exchange.request().response().headWritten()
+                        ? exchange.authorizer().get().thenRun(() -> {})
+                        : CompletableFuture.completedFuture(null))
+                .thenCompose(ignored -> result);
+    }
+
+    private static String identifyClient(HttpServerRequest request, Optional<Authentication> authentication) {
+        return authentication
+                .map(found -> found.user().name())
                 .orElseGet(() -> "address " + request.remoteAddress().hostAddress());
     }
 
@@ -154,7 +175,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         }
     }
 
-    private CompletableFuture<Optional<User>> authorizeRequest(@Nullable String header, Route route) {
+    private CompletableFuture<Optional<Authentication>> authorizeRequest(@Nullable String header, Route route) {
         if (route.access() == Access.PUBLIC) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
@@ -163,11 +184,12 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         }
         return authenticator
                 .apply(header.substring(BEARER_PREFIX.length()).strip(), route.access())
-                .thenApply(user -> {
+                .thenApply(authentication -> {
+                    User user = authentication.user();
                     if (route.access() == Access.ADMINISTRATOR && !user.hasRole(Role.ADMINISTRATOR)) {
                         throw new ProblemException(403, "User '" + user.name() + "' lacks the role ADMINISTRATOR");
                     }
-                    return Optional.of(user);
+                    return Optional.of(authentication);
                 });
     }
 

@@ -1,0 +1,95 @@
+package io.interlock.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.interlock.core.api.RejectedException;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.Resource;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.Submission;
+import io.interlock.core.api.Token;
+import io.interlock.core.api.Tokens;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import io.interlock.replica.simulation.SimulatedReplicaGroup;
+import io.interlock.transport.simulation.SimulatedWorld;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Submits operations with a credential that ended after a replica had authenticated it. */
+class RequestCredentialTest {
+    private static final RequestCredential CREDENTIAL =
+            new RequestCredential(Tokens.hashToken("secret"), Long.MAX_VALUE);
+
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private final SimulatedReplicaGroup group = new SimulatedReplicaGroup(
+            world,
+            3,
+            new TestNetworkBuilder()
+                    .addSource("G", "bus")
+                    .addBreaker("Q0", "bus", "bay", Position.OPEN)
+                    .buildDefinition(),
+            RuleModes.DEFAULTS);
+    private ReplicaService follower;
+    private Token token;
+
+    @BeforeEach
+    void issueToken() {
+        group.waitUntil("ready replicas", group::areAllReady);
+        follower = group.getFollowers().getFirst().getService();
+        token = (Token) group.awaitResult(submitRequest(
+                RequestCredential.INTERNAL, new Request.IssueOwnToken(null, "laptop", CREDENTIAL.tokenHash())));
+    }
+
+    @Test
+    void rejectsARequestThatIsQueuedBehindTheRevocationOfItsToken() {
+        var revocation = submitRequest(CREDENTIAL, new Request.RevokeToken("revoke", token.id()));
+        var issue = submitRequest(CREDENTIAL, new Request.IssueOwnToken("issue", "second", Tokens.hashToken("second")));
+
+        group.awaitResult(revocation);
+        assertUnauthorized(issue);
+        assertThat(group.awaitResult(follower.authenticateToken("second"))).isEmpty();
+    }
+
+    @Test
+    void rejectsClusterOperationsWithARevokedToken() {
+        group.awaitResult(submitRequest(CREDENTIAL, new Request.RevokeToken("revoke", token.id())));
+
+        assertUnauthorized(follower.withCredential(CREDENTIAL).transferLeadership(null));
+        assertUnauthorized(follower.withCredential(CREDENTIAL)
+                .removeMember(group.getFollowers().getLast().getId()));
+    }
+
+    @Test
+    void replaysTheRevocationOfTheRequestsOwnToken() {
+        Request revocation = new Request.RevokeToken("revoke", token.id());
+        Resource reply = group.awaitResult(submitRequest(CREDENTIAL, revocation));
+
+        assertThat(group.awaitResult(submitRequest(CREDENTIAL, revocation))).isEqualTo(reply);
+    }
+
+    @Test
+    void doesNotDecideARequestWhoseCredentialExpiresDuringAnElection() {
+        group.getLeader().cutPower();
+        var expired = submitRequest(new RequestCredential(null, 10), new Request.NoOperation("expired"));
+        var valid = submitRequest(new RequestCredential(null, 60_000), new Request.NoOperation("valid"));
+
+        group.awaitResult(valid);
+        assertThatThrownBy(() -> group.awaitResult(expired)).hasMessageContaining("deadline of the request passed");
+    }
+
+    private CompletableFuture<Resource> submitRequest(RequestCredential credential, Request request) {
+        return follower.withCredential(credential).submitRequest(new Submission("bob", request));
+    }
+
+    private void assertUnauthorized(CompletableFuture<?> call) {
+        assertThatThrownBy(() -> group.awaitResult(call))
+                .cause()
+                .isInstanceOfSatisfying(
+                        RejectedException.class,
+                        error -> assertThat(error.getRejection().kind().getHttpStatus())
+                                .isEqualTo(401));
+    }
+}
