@@ -35,6 +35,7 @@ public final class Decider {
     /** The gateways whose links date from an earlier term, until they send a batch in this one. */
     private final Set<String> unconfirmedGateways = new TreeSet<>();
 
+    private TelemetryProgress telemetryProgress;
     private long termStartMs;
     private long logTimeMs;
     private long wallTimeMs;
@@ -46,16 +47,20 @@ public final class Decider {
         this.archive = archive;
         this.sink = sink;
         logTimeMs = speculative.getLogTimeMs();
+        telemetryProgress = new TelemetryProgress(state, new StreamMerger.TermStart(logTimeMs, 0, Set.of()));
     }
 
     /** Emits the first entry of the term. Log time may jump only here; see {@link EntryContent.NewTerm}. */
     public void startTerm(long newLogTimeMs, long newWallTimeMs, EntryContent.NewTerm newTerm) {
         setTime(newLogTimeMs, newWallTimeMs);
         termStartMs = logTimeMs;
+        long unprovenMs = Math.max(0, logTimeMs - Math.max(state.getLogTimeMs(), newTerm.provenLogTimeMs()));
         emitEntry(newTerm);
         if (state.isBootstrapped()) {
             state.getTables().stations().getStreams().forEach(stream -> unconfirmedGateways.addAll(stream.gateways()));
         }
+        telemetryProgress = new TelemetryProgress(
+                state, new StreamMerger.TermStart(logTimeMs, unprovenMs, Set.copyOf(unconfirmedGateways)));
     }
 
     /** Sets the time of the following inputs, and emits an entry if a timer is due or the log is idle. */
@@ -131,7 +136,8 @@ public final class Decider {
     public TelemetryResult decideTelemetry(TelemetryBatch batch) {
         unconfirmedGateways.remove(batch.gateway());
 
-        return new TelemetryFilter(state, batch.gateway(), logTimeMs, this::emitEntry).filterBatch(batch);
+        return new TelemetryFilter(state, telemetryProgress, batch.gateway(), logTimeMs, this::emitEntry)
+                .filterBatch(batch);
     }
 
     private EntryContent.Answer answerRequest(Submission submission) {

@@ -65,7 +65,7 @@ final class EntryApplier {
                 state.incarnation = restore.incarnation();
                 state.getTables().applyRestore(transaction);
             }
-            case EntryContent.Telemetry telemetry -> state.getTables().applyTelemetry(telemetry, transaction);
+            case EntryContent.Telemetry telemetry -> applyTelemetry(telemetry);
             case EntryContent.Setups setups ->
                 state.getSupervision().applySetups(setups, state.getTables(), transaction);
             case EntryContent.UnconfirmedEvents events -> state.getSupervision().storeUnconfirmedEvents(events);
@@ -96,6 +96,13 @@ final class EntryApplier {
                     transaction, receipt == null ? null : receipt.submission().request(), state.getModel());
         }
         return new Effects(true, receipt, transaction.getEvents(), fieldCommands, proposedModel, modelChanged);
+    }
+
+    private void applyTelemetry(EntryContent.Telemetry telemetry) {
+        state.getTables().applyTelemetry(telemetry, transaction);
+        telemetry
+                .stationsWithGap()
+                .forEach(station -> OpenSwitches.endReleases(state.getSupervision(), state.getModel(), station));
     }
 
     private void fireTimers(EntryContent content) {
@@ -274,7 +281,10 @@ final class EntryApplier {
                         new SensorOutage(suspension.sensor(), approval.changeId(), expiryMs),
                         transaction);
             }
-            case AdminAction.SetLiveVoltage setting -> state.settings = setting.toSettings();
+            case AdminAction.SetLiveVoltage setting -> {
+                state.settings = setting.toSettings();
+                tables.stations().invalidateSensors(transaction);
+            }
             case AdminAction.ResumeSensor resumption -> tables.applyOutage(resumption.sensor(), null, transaction);
             case AdminAction.RemoveTagOwner removal ->
                 tables.tags()

@@ -3,6 +3,7 @@ package io.interlock.core.state;
 import static java.util.Objects.requireNonNull;
 
 import io.interlock.core.api.Permit;
+import io.interlock.core.api.Reading;
 import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Removes from a report what is already applied, and the points and permits that do not belong to its station. */
@@ -59,6 +61,16 @@ final class ReportTrimmer {
                             + report.toSequence() + "]");
         }
         return isOrdered;
+    }
+
+    /** Returns true if {@code snapshot} lists just the points of {@code station} that have a reported value. */
+    boolean hasAppliedPoints(int station, Snapshot snapshot) {
+        Set<String> listedIds =
+                snapshot.readings().stream().map(PointReading::point).collect(Collectors.toSet());
+        return model.getStationPoints(station)
+                .intStream()
+                .allMatch(point -> listedIds.contains(model.getPoints().getId(point))
+                        == (state.getTables().stations().getReported(point) != Reading.NEVER_REPORTED));
     }
 
     /** Returns the part of {@code report} after {@code fromSequence}, with its snapshot advanced to that number. */

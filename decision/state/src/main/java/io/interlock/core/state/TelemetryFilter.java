@@ -30,6 +30,8 @@ final class TelemetryFilter {
     private static final long GAP_WAIT_MS = 750;
 
     private final InterlockState state;
+    private final TelemetryProgress progress;
+    private final Set<String> dueSnapshots;
     private final IdIndex stationIds;
     private final StationTable stations;
     private final String gateway;
@@ -39,13 +41,22 @@ final class TelemetryFilter {
     private final Consumer<EntryContent> sink;
     private final Set<String> snapshotRequests = new LinkedHashSet<>();
     private final List<StationReport> acceptedReports = new ArrayList<>();
+    private final List<StreamMerger> updatedMergers = new ArrayList<>();
     private final BitSet acceptedStations = new BitSet();
+    private final List<String> stationsWithGap = new ArrayList<>();
     private Set<String> followedStations = Set.of();
 
     /** Creates a filter for one batch. {@code sink} must apply each entry to {@code state} before it returns. */
-    TelemetryFilter(InterlockState state, String gateway, long logTimeMs, Consumer<EntryContent> sink) {
+    TelemetryFilter(
+            InterlockState state,
+            TelemetryProgress progress,
+            String gateway,
+            long logTimeMs,
+            Consumer<EntryContent> sink) {
 
         this.state = state;
+        this.progress = progress;
+        dueSnapshots = progress.getDueSnapshots(gateway);
         this.gateway = gateway;
 
         this.logTimeMs = logTimeMs;
@@ -57,6 +68,11 @@ final class TelemetryFilter {
 
     TelemetryResult filterBatch(TelemetryBatch batch) {
         followedStations = batch.followedStations();
+        for (StationReport report : batch.standbyReports()) {
+            if (stationIds.findIndex(report.station()) != IdIndex.ABSENT && trimmer.isWellFormed(report)) {
+                progress.getMerger(report.station()).addStandbyReport(gateway, report, logTimeMs);
+            }
+        }
         // In a loop of their own, the cache misses of the lookups overlap.
         int[] reportStations = new int[batch.reports().size()];
         Arrays.setAll(
@@ -72,7 +88,7 @@ final class TelemetryFilter {
                     // A station's second report is judged against the state after its first.
                     emitEntry(List.of(), List.of());
                 }
-                filterReport(station, report);
+                addReport(station, report);
             }
         }
         if (batch.hasAllLinks()
@@ -82,6 +98,7 @@ final class TelemetryFilter {
         } else {
             emitEntry(List.of(), List.of());
         }
+        emitSkippedChanges();
         return new TelemetryResult(List.copyOf(snapshotRequests), trimmer.getProblems());
     }
 
@@ -95,31 +112,80 @@ final class TelemetryFilter {
         emitEntry(selectByLink(linksUp.stream(), false), selectByLink(linksDown, true));
     }
 
-    private void filterReport(int station, StationReport report) {
+    private void addReport(int station, StationReport report) {
         StationStream stream = stations.getStream(station);
+        boolean hasGap = !stream.hasEpoch(report.epoch()) || report.fromSequence() > stream.sequence();
+        StreamMerger merger = followedStations.contains(report.station()) ? progress.getMerger(report.station()) : null;
+        StationReport accepted = filterReport(
+                station, stream, merger == null ? report : merger.addReport(gateway, report, logTimeMs), hasGap);
+        if (accepted == null) {
+            return;
+        }
+        acceptedReports.add(accepted);
+        acceptedStations.set(station);
+        if (hasGap && (merger == null || !merger.coversGap(gateway))) {
+            stationsWithGap.add(report.station());
+        }
+        if (merger != null) {
+            merger.markLogged(gateway, accepted, hasGap, logTimeMs);
+            updatedMergers.add(merger);
+        }
+    }
+
+    /** Call it after the batch's own reports are applied. */
+    private void emitSkippedChanges() {
+        for (StreamMerger merger : updatedMergers) {
+            StationReport skipped = merger.drainSkippedChanges(gateway);
+            if (skipped != null) {
+                acceptedReports.add(skipped);
+            }
+        }
+        emitEntry(List.of(), List.of());
+    }
+
+    /** Returns the part of {@code report} to log, if any. */
+    private @Nullable StationReport filterReport(
+            int station, StationStream stream, StationReport report, boolean hasGap) {
         Watermark watermark = findNewerWatermark(stream, report);
         boolean isSameEpoch = stream.hasEpoch(report.epoch());
-        boolean hasGap = !isSameEpoch || report.fromSequence() > stream.sequence();
+        if (report.snapshot() != null) {
+            dueSnapshots.add(report.station());
+        }
         // A followed gateway has a stream of its own, which no other can continue.
-        if (hasGap && isSameEpoch && !followedStations.contains(report.station()) && isCoveredByOtherGateway(stream)) {
-            return;
+        if (hasGap
+                && isSameEpoch
+                && !followedStations.contains(report.station())
+                && isCoveredByOtherGateway(stream)
+                && !changesPointList(station, report)) {
+            return null;
         }
         boolean usesSnapshot = hasCurrentSnapshot(report)
                 && (isSameEpoch ? report.toSequence() >= stream.sequence() : isLaterEpoch(stream, watermark));
         if (usesSnapshot) {
             snapshotRequests.remove(report.station());
+            dueSnapshots.remove(report.station());
         } else if (hasGap
                 || stream.coverage() != Coverage.COMPLETE
+                || (report.toSequence() >= stream.sequence() && dueSnapshots.contains(report.station()))
+                || changesPointList(station, report)
                 || (report.snapshot() != null && !stream.pendingDevices().isEmpty())) {
             snapshotRequests.add(report.station());
         }
-        boolean continuesStream =
-                !hasGap && stream.isContiguous() && (report.toSequence() > stream.sequence() || watermark != null);
+        // An interrupted stream takes the changes that a gateway has kept, and stays unknown until a snapshot.
+        boolean continuesStream = !hasGap && (report.toSequence() > stream.sequence() || watermark != null);
         if (usesSnapshot || (continuesStream && !canSkipReport(station, stream, report))) {
-            acceptedReports.add(trimmer.trimReport(
-                    station, report, hasGap ? report.fromSequence() : stream.sequence(), usesSnapshot, watermark));
-            acceptedStations.set(station);
+            // The log may have the first changes of a private stream from the other gateway. The merger adds the rest.
+            long startSequence =
+                    followedStations.contains(report.station()) ? report.toSequence() : report.fromSequence();
+            return trimmer.trimReport(
+                    station, report, hasGap ? startSequence : stream.sequence(), usesSnapshot, watermark);
         }
+        return null;
+    }
+
+    /** Such a snapshot cannot wait in {@link #dueSnapshots}, which the next leader lacks. */
+    private boolean changesPointList(int station, StationReport report) {
+        return report.snapshot() != null && !trimmer.hasAppliedPoints(station, report.snapshot());
     }
 
     /** A watermark can end a dispatched command, so a station with one gets them all. */
@@ -187,7 +253,13 @@ final class TelemetryFilter {
     private void emitEntry(List<String> linksUp, List<String> linksDown) {
         if (!acceptedReports.isEmpty() || !linksUp.isEmpty() || !linksDown.isEmpty()) {
             sink.accept(new EntryContent.Telemetry(
-                    gateway, List.copyOf(acceptedReports), linksUp, linksDown, listActivatedStations()));
+                    gateway,
+                    List.copyOf(acceptedReports),
+                    linksUp,
+                    linksDown,
+                    listActivatedStations(),
+                    List.copyOf(stationsWithGap)));
+            stationsWithGap.clear();
             acceptedReports.clear();
             acceptedStations.clear();
         }

@@ -3,6 +3,7 @@ package io.interlock.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.interlock.core.api.AlarmCode;
 import io.interlock.core.api.OpenSwitch;
 import io.interlock.core.api.Request;
 import io.interlock.core.api.Resource;
@@ -66,6 +67,36 @@ class SwitchReleaseTest {
         assertThatThrownBy(() -> submitRelease("alice", false, null, "A0", "X")).hasMessage("There is no switch 'X'");
         assertThatThrownBy(() -> submitRelease("alice", false, null)).hasMessageContaining("0 devices");
         assertThat(findOpenSwitch("A0").releasedBy()).isNull();
+    }
+
+    @Test
+    void recordsTheChangesThatAGatewayKeptWhileNoneReachedTheLeader() {
+        interlock.changePoint("A0", PointValue.OPEN);
+        submitRelease("alice", false, null, "A0");
+        interlock.disconnectStation("g1", "A");
+        interlock.disconnectStation("g2", "A");
+        interlock.changePoint("A0", PointValue.CLOSED, PointValue.OPEN);
+
+        assertThat(interlock.getReading("A0").isUnknown()).isTrue();
+        assertThat(interlock.getState().findAlarm(AlarmCode.REPEATED_TRIP, "A")).isNotNull();
+        assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
+    }
+
+    @Test
+    void endsTheReleasesOfAStationOnlyAtAGapInItsStream() {
+        interlock.changePoint("A0", PointValue.OPEN);
+        interlock.changePoint("B0", PointValue.OPEN);
+        submitRelease("alice", false, null, "A0", "B0");
+        for (String station : List.of("A", "B")) {
+            interlock.disconnectStation("g1", station);
+            interlock.disconnectStation("g2", station);
+        }
+        interlock.createChangeReport("A0", PointValue.CLOSED, PointValue.OPEN);
+        interlock.connectStations();
+        interlock.reloadFollower();
+
+        assertThat(findOpenSwitch("A0").isUnreleasedTrip()).isTrue();
+        assertThat(findOpenSwitch("B0").releasedBy()).isEqualTo("alice");
     }
 
     private Resource submitRelease(String user, boolean withdraw, Long networkVersion, String... devices) {

@@ -9,7 +9,6 @@ import io.interlock.core.api.Event;
 import io.interlock.core.api.Permit;
 import io.interlock.core.api.telemetry.FieldCommand;
 import io.interlock.core.api.telemetry.OperatingTimes;
-import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.core.api.telemetry.TelemetryResult;
 import io.interlock.core.model.GridModel;
@@ -18,7 +17,6 @@ import io.interlock.core.state.Effects;
 import io.interlock.core.state.log.AlarmChange;
 import io.interlock.core.state.log.EntryContent;
 import io.interlock.protocol.gateway.GatewayToReplica;
-import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
 import io.interlock.protocol.gateway.ReplicaToGateway;
 import io.interlock.replica.clock.TermClock;
@@ -245,14 +243,7 @@ public final class GatewayEndpoint {
             return;
         }
         leader.diagnoses().logEvents();
-        List<StationReport> reports = leader.streams().selectReports(session.getGatewayId(), batch);
-        TelemetryBatch telemetry = new TelemetryBatch(
-                session.getGatewayId(),
-                reports,
-                listStations(batch, true),
-                listStations(batch, false),
-                batch.hasAllLinks(),
-                leader.streams().findFollowedStations(reports));
+        TelemetryBatch telemetry = leader.streams().selectReports(session.getGatewayId(), batch);
         long batchId = batch.batchId();
         session.addUncommittedBatch(frameBytes);
         TelemetryResult result =
@@ -283,13 +274,6 @@ public final class GatewayEndpoint {
                 .execute(() -> session.sendMessage(new ReplicaToGateway.ActiveAlarms(
                         reportId,
                         GatewayAlarmReports.listAlarms(context.committed().getState(), session.getGatewayId()))));
-    }
-
-    private static List<String> listStations(ReportBatch batch, boolean isUp) {
-        return batch.links().stream()
-                .filter(link -> link.isUp() == isUp)
-                .map(LinkState::station)
-                .toList();
     }
 
     private void reportProblems(GatewaySession session, List<String> problems) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.interlock.core.api.StationLink;
 import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.TelemetryBatch;
 import io.interlock.protocol.gateway.GatewayToReplica.LinkState;
 import io.interlock.protocol.gateway.GatewayToReplica.ReportBatch;
 import java.util.ArrayList;
@@ -82,8 +83,8 @@ final class StreamSelector {
         this.snapshotRequester = snapshotRequester;
     }
 
-    /** Returns the reports of {@code batch} less those of the stations for which {@code gateway} is the standby. */
-    List<StationReport> selectReports(String gateway, ReportBatch batch) {
+    /** Returns {@code batch} with the reports of the stations for which {@code gateway} is the standby set apart. */
+    TelemetryBatch selectReports(String gateway, ReportBatch batch) {
         if (batch.hasAllLinks()) {
             selectionByStation.values().forEach(selection -> selection.linkedGateways.remove(gateway));
         }
@@ -96,10 +97,13 @@ final class StreamSelector {
             }
         }
         List<StationReport> reports = new ArrayList<>(batch.reports().size());
+        List<StationReport> standbyReports = new ArrayList<>();
         for (StationReport report : batch.reports()) {
             Selection selection = selectionByStation.get(report.station());
             if (selection == null || selection.linkedGateways.isEmpty() || acceptReport(selection, gateway, report)) {
                 reports.add(report);
+            } else {
+                standbyReports.add(report);
             }
         }
         for (LinkState link : batch.links()) {
@@ -110,11 +114,25 @@ final class StreamSelector {
         if (batch.hasAllLinks()) {
             new LinkedHashMap<>(selectionByStation).forEach(this::failOverIfUnlinked);
         }
-        return reports;
+        return new TelemetryBatch(
+                gateway,
+                reports,
+                listStations(batch, true),
+                listStations(batch, false),
+                batch.hasAllLinks(),
+                findFollowedStations(reports),
+                standbyReports);
+    }
+
+    private static List<String> listStations(ReportBatch batch, boolean isUp) {
+        return batch.links().stream()
+                .filter(link -> link.isUp() == isUp)
+                .map(LinkState::station)
+                .toList();
     }
 
     /** Returns the stations of {@code selectedReports} that have separate streams. */
-    Set<String> findFollowedStations(List<StationReport> selectedReports) {
+    private Set<String> findFollowedStations(List<StationReport> selectedReports) {
         return selectedReports.stream()
                 .map(StationReport::station)
                 .filter(selectionByStation::containsKey)

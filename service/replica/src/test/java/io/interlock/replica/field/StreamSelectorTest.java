@@ -121,6 +121,7 @@ class StreamSelectorTest {
                 List.of(),
                 new StationReport.Watermark(1, watermarkMs, 0));
         return selector.selectReports(gateway, new ReportBatch(1, "catalog", 1, List.of(report), false, List.of()))
+                .reports()
                 .contains(report);
     }
 

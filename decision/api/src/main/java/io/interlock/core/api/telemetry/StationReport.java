@@ -49,6 +49,8 @@ public record StationReport(
      *
      * @param passedPosition a position that the switch reached and left again before a poll could confirm it, as in an
      *     auto-reclose. It counts as a movement, but never as a reading
+     * @param backlogPosition the same from an event that may be older than the stream. The leader logs it as {@code
+     *     passedPosition} unless the log already has that movement
      */
     public record PointChange(
             long sequence,
@@ -56,7 +58,14 @@ public record StationReport(
             PointValue value,
 
             @SinceLevel(value = 2, omittable = true) @Nullable
-            Position passedPosition) {
+            Position passedPosition,
+
+            @SinceLevel(value = 4, omittable = true) @Nullable
+            Position backlogPosition) {
+        public PointChange(long sequence, String point, PointValue value, @Nullable Position passedPosition) {
+            this(sequence, point, value, passedPosition, null);
+        }
+
         public PointChange(long sequence, String point, PointValue value) {
             this(sequence, point, value, null);
         }
@@ -86,6 +95,11 @@ public record StationReport(
     /** Returns false if the report only advances the sequence number or the watermark. */
     public boolean hasData() {
         return snapshot != null || !changes.isEmpty() || !commands.isEmpty();
+    }
+
+    public StationReport withChanges(List<PointChange> newChanges) {
+        return new StationReport(
+                station, epoch, fromSequence, toSequence, snapshot, List.copyOf(newChanges), commands, watermark);
     }
 
     public StationReport withWatermark(@Nullable Watermark newWatermark) {

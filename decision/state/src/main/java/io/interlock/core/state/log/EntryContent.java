@@ -79,13 +79,15 @@ public sealed interface EntryContent {
      * The part of a gateway's batch that is new and valid.
      *
      * @param activatedStations the IEC 104 stations whose active gateway it becomes
+     * @param stationsWithGap the stations of which both gateways may have missed changes, so that their releases end
      */
     record Telemetry(
             String gateway,
             List<StationReport> reports,
             List<String> linksUp,
             List<String> linksDown,
-            @SinceLevel(value = 2, omittable = true) List<String> activatedStations)
+            @SinceLevel(value = 2, omittable = true) List<String> activatedStations,
+            @SinceLevel(value = 4, omittable = true) List<String> stationsWithGap)
             implements EntryContent {}
 
     /** Alarms that the leader or a gateway raises or withdraws. */

@@ -53,6 +53,16 @@ public final class OpenSwitches {
         return MovementTracker.isPossibleTrip(kind, movement.action(), movement.cause());
     }
 
+    /** Ends the releases of {@code station}, whose switches may have moved and returned without a record. */
+    public static void endReleases(Supervision supervision, GridModel model, String station) {
+        for (int point : model.getStationPoints(model.getStations().requireIndex(station))) {
+            PointHistory history = supervision.points.getHistory(point);
+            if (history.releasedBy() != null) {
+                supervision.points.setHistory(point, history.withReleasedBy(null));
+            }
+        }
+    }
+
     public static void applyRelease(Supervision supervision, GridModel model, SwitchRelease release) {
         for (String id : release.devices()) {
             int device = model.getPoints().requireIndex(id);

@@ -42,7 +42,7 @@ public record StationStream(
         NONE,
         /** All links were lost after the last snapshot. */
         INTERRUPTED,
-        /** The stream is contiguous, but the model gained points after the last snapshot. */
+        /** The stream is contiguous, but the model gained points or the threshold changed after the last snapshot. */
         PARTIAL,
         COMPLETE
     }

@@ -27,6 +27,9 @@ public final class StationTable {
             Reading.BAD_QUALITY,
             Reading.UNCONFIRMED);
 
+    /** From this format level, a new threshold makes the sensors unknown. */
+    private static final int SENSOR_INVALIDATION_LEVEL = 4;
+
     private final VersionedTopology grid;
     private final GridModel model;
     private final StreamArray streams;
@@ -232,6 +235,23 @@ public final class StationTable {
 
     void applyUpgrade() {
         streams.replaceAll(StationStream::applyUpgrade);
+    }
+
+    /** Makes every sensor unknown until its station sends a snapshot, because the gateways classify voltages. */
+    public void invalidateSensors(Transaction transaction) {
+        if (transaction.getFormatLevel() < SENSOR_INVALIDATION_LEVEL) {
+            return;
+        }
+        for (int point = 0; point < reportedCodes.length; point++) {
+            if (!model.isSwitch(point)) {
+                setReported(point, Reading.NEVER_REPORTED, transaction);
+                int station = model.getPointStation(point);
+                StationStream stream = streams.getStream(station);
+                if (stream.coverage() == StationStream.Coverage.COMPLETE) {
+                    setStream(station, stream.withCoverage(StationStream.Coverage.PARTIAL), transaction);
+                }
+            }
+        }
     }
 
     /** Makes every station unknown until it sends a snapshot. */

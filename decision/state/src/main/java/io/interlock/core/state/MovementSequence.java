@@ -1,0 +1,169 @@
+package io.interlock.core.state;
+
+import io.interlock.core.model.Position;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The union of the movements of one switch that its gateways have reported in this term. Positions alternate, so a count
+ * identifies a movement: each gateway has reported a prefix of the sequence, and the log has another.
+ */
+final class MovementSequence {
+    private static final int MAX_ARRIVAL_TIME_COUNT = 64;
+
+    /** How long a movement of an earlier term can explain a report whose age has no bound. */
+    private static final long MAX_REPETITION_AGE_MS = 600_000;
+
+    private final Position initialPosition;
+    private final long initialMovementMs;
+
+    /** When each of the latest movements was first reported. The first time also stands for all earlier ones. */
+    private final LongList arrivalTimesMs = new LongArrayList();
+
+    private final Map<PrivateStream, Cursor> cursors = new HashMap<>();
+    private long count;
+    private long loggedCount;
+
+    /** The length of the prefix that may repeat logged movements, and is logged only in place of a lost stream. */
+    private long doubtfulCount;
+
+    private static final class Cursor {
+        long reportedCount;
+
+        /** The progress of the station's backlog through the movements from before {@link #restartMs}. */
+        long repeatedCount;
+
+        long restartMs = Long.MIN_VALUE;
+    }
+
+    /** {@code initialMovementMs} is when the switch reached {@code initialPosition}, or {@link Long#MIN_VALUE}. */
+    MovementSequence(Position initialPosition, long initialMovementMs) {
+        this.initialPosition = initialPosition;
+        this.initialMovementMs = initialMovementMs;
+    }
+
+    /** Records that {@code stream} shows {@code position}, and returns false if the log already has that movement. */
+    boolean addPosition(PrivateStream stream, Position position, long logTimeMs) {
+        boolean mayPrecedeTerm = !stream.continuesPreviousTerm() && initialMovementMs > stream.getCompleteUntilMs();
+        if (mayPrecedeTerm && !stream.wasLinkedAtTermStart() && isInitialMovementRecent(logTimeMs)) {
+            return true;
+        }
+        Cursor cursor = getCursor(stream);
+        if (cursor.restartMs == stream.getRestartMs()) {
+            // The last event of a backlog is reported as a reading.
+            matchRepetition(cursor, position);
+        }
+        return advanceCursor(stream, position, mayPrecedeTerm, logTimeMs);
+    }
+
+    /** As {@link #addPosition}, for an event that the station may have queued before {@code stream} restarted. */
+    boolean addBacklogPosition(PrivateStream stream, Position position, long logTimeMs) {
+        if (initialMovementMs > stream.getBacklogStartMs() && isInitialMovementRecent(logTimeMs)) {
+            return false;
+        }
+        Cursor cursor = getCursor(stream);
+        if (cursor.restartMs != stream.getRestartMs()) {
+            cursor.restartMs = stream.getRestartMs();
+            cursor.repeatedCount = countMovementsBefore(stream.getBacklogStartMs());
+        }
+        if (matchRepetition(cursor, position)) {
+            return false;
+        }
+        cursor.reportedCount = Math.max(cursor.reportedCount, cursor.repeatedCount);
+        return advanceCursor(stream, position, true, logTimeMs);
+    }
+
+    /** Records that a logged report of {@code stream} shows {@code position}. */
+    void markLogged(PrivateStream stream, Position position, long logTimeMs) {
+        if (getPosition(loggedCount) != position) {
+            if (++loggedCount > count) {
+                appendMovement(logTimeMs);
+            }
+            Cursor cursor = getCursor(stream);
+            cursor.reportedCount = Math.max(cursor.reportedCount, loggedCount);
+        }
+    }
+
+    /** Call it when the logged stream has a gap, and so cannot disprove a movement. */
+    void acceptDoubtfulMovements() {
+        doubtfulCount = 0;
+    }
+
+    boolean hasUnloggedMovement() {
+        return loggedCount < count;
+    }
+
+    /**
+     * Returns the positions that no later reading of {@code followed} will show, and counts them as logged. Unless the
+     * switch is unknown they come in pairs, because its reading is the logged position.
+     */
+    List<Position> drainPassedPositions(PrivateStream followed, boolean isUnknown) {
+        List<Position> positions = new ArrayList<>();
+        long reportedCount = getCursor(followed).reportedCount;
+        while (isUnknown && loggedCount < reportedCount) {
+            positions.add(getPosition(++loggedCount));
+        }
+        for (; loggedCount + 2 <= count; loggedCount += 2) {
+            if (loggedCount + 2 <= reportedCount
+                    || (loggedCount >= doubtfulCount
+                            && loggedCount + 2 <= countMovementsBefore(followed.getWatermarkMs()))) {
+                positions.add(getPosition(loggedCount + 1));
+                positions.add(getPosition(loggedCount + 2));
+            } else if (loggedCount + 2 > countMovementsBefore(followed.getCompleteUntilMs())) {
+                break;
+            }
+        }
+        return positions;
+    }
+
+    /** Returns false if the backlog has already repeated every movement from before the restart. */
+    private boolean matchRepetition(Cursor cursor, Position position) {
+        if (cursor.repeatedCount >= countMovementsBefore(cursor.restartMs + 1)) {
+            return false;
+        }
+        cursor.repeatedCount += getPosition(cursor.repeatedCount) == position ? 0 : 1;
+        return true;
+    }
+
+    private boolean advanceCursor(PrivateStream stream, Position position, boolean isDoubtful, long logTimeMs) {
+        Cursor cursor = getCursor(stream);
+        cursor.reportedCount = Math.max(cursor.reportedCount, countMovementsBefore(stream.getCompleteUntilMs()));
+        if (getPosition(cursor.reportedCount) != position && ++cursor.reportedCount > count) {
+            appendMovement(logTimeMs);
+            doubtfulCount = isDoubtful ? count : doubtfulCount;
+        }
+        return cursor.reportedCount > loggedCount;
+    }
+
+    private void appendMovement(long logTimeMs) {
+        count++;
+        arrivalTimesMs.add(logTimeMs);
+        if (arrivalTimesMs.size() > MAX_ARRIVAL_TIME_COUNT) {
+            arrivalTimesMs.removeLong(0);
+        }
+    }
+
+    private long countMovementsBefore(long logTimeMs) {
+        int index = arrivalTimesMs.size();
+        while (index > 0 && arrivalTimesMs.getLong(index - 1) >= logTimeMs) {
+            index--;
+        }
+        return index == 0 ? 0 : count - arrivalTimesMs.size() + index;
+    }
+
+    private boolean isInitialMovementRecent(long logTimeMs) {
+        return initialMovementMs > logTimeMs - MAX_REPETITION_AGE_MS;
+    }
+
+    private Cursor getCursor(PrivateStream stream) {
+        return cursors.computeIfAbsent(stream, absent -> new Cursor());
+    }
+
+    private Position getPosition(long movementCount) {
+        return (initialPosition == Position.OPEN) == (movementCount % 2 == 0) ? Position.OPEN : Position.CLOSED;
+    }
+}

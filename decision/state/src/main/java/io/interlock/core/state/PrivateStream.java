@@ -1,0 +1,113 @@
+package io.interlock.core.state;
+
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.state.table.StationStream;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import org.jspecify.annotations.Nullable;
+
+/** How far the leader has read one gateway's reports of one IEC 104 station, logged or not. Times are log times. */
+final class PrivateStream {
+    /** Replies overtake events, so a gateway can report a movement while its watermark advances by this much. */
+    private static final long MAX_EVENT_LAG_MS = 1_500;
+
+    private final String gateway;
+    private final StationStream previousTermStream;
+    private final long termStartMs;
+    private final boolean wasLinkedAtTermStart;
+
+    /** The watermarks after {@link #completeUntilMs}, in strictly increasing order. */
+    private final LongArrayFIFOQueue recentWatermarksMs = new LongArrayFIFOQueue();
+
+    private @Nullable Long epoch;
+    private long sequence;
+    private long watermarkMs = Long.MIN_VALUE;
+    private long completeUntilMs = Long.MIN_VALUE;
+    private long contiguousSinceMs = Long.MAX_VALUE;
+    private long backlogStartMs = Long.MIN_VALUE;
+    private long restartMs = Long.MIN_VALUE;
+    private boolean isRestarting;
+
+    PrivateStream(String gateway, StationStream previousTermStream, long termStartMs, boolean wasLinkedAtTermStart) {
+        this.gateway = gateway;
+        this.previousTermStream = previousTermStream;
+        this.termStartMs = termStartMs;
+        this.wasLinkedAtTermStart = wasLinkedAtTermStart;
+    }
+
+    /** Starts to read {@code report}, and returns true if it follows a gap. {@code applied} is the logged stream. */
+    boolean startReport(StationReport report, StationStream applied, long logTimeMs) {
+        if (epoch == null && previousTermStream.hasEpoch(report.epoch())) {
+            epoch = report.epoch();
+            sequence = previousTermStream.sequence();
+        }
+        boolean isSameEpoch = epoch != null && epoch == report.epoch();
+        if (isSameEpoch && report.fromSequence() <= sequence) {
+            return false;
+        }
+        epoch = report.epoch();
+        sequence = report.fromSequence();
+        contiguousSinceMs = Long.MAX_VALUE;
+        if (report.snapshot() != null) {
+            isRestarting = true;
+            restartMs = logTimeMs;
+            // A link without a stream is the standby of a single active connection, and shares the station's queue.
+            backlogStartMs = !isSameEpoch && applied.gateways().contains(gateway) && applied.watermark() != null
+                    ? applied.watermark().logTimeMs() - MAX_EVENT_LAG_MS
+                    : completeUntilMs;
+        }
+        return true;
+    }
+
+    /** {@code reportWatermarkMs} is {@link Long#MIN_VALUE} unless the report has a valid watermark. */
+    void finishReport(long toSequence, long reportWatermarkMs) {
+        sequence = Math.max(sequence, toSequence);
+        if (reportWatermarkMs <= watermarkMs) {
+            return;
+        }
+        watermarkMs = reportWatermarkMs;
+        contiguousSinceMs = Math.min(contiguousSinceMs, Math.max(watermarkMs, termStartMs));
+        recentWatermarksMs.enqueue(watermarkMs);
+        long limitMs = isRestarting ? watermarkMs : watermarkMs - MAX_EVENT_LAG_MS;
+        while (!recentWatermarksMs.isEmpty() && recentWatermarksMs.firstLong() <= limitMs) {
+            completeUntilMs = recentWatermarksMs.dequeueLong();
+        }
+        isRestarting = false;
+    }
+
+    long getSequence() {
+        return sequence;
+    }
+
+    long getWatermarkMs() {
+        return watermarkMs;
+    }
+
+    /** Returns the time before which the gateway has reported every movement that it received. */
+    long getCompleteUntilMs() {
+        return completeUntilMs;
+    }
+
+    /** Returns the time from which this leader has read every change of the stream, or {@link Long#MAX_VALUE}. */
+    long getContiguousSinceMs() {
+        return contiguousSinceMs;
+    }
+
+    /** Returns when the snapshot after the last gap arrived. */
+    long getRestartMs() {
+        return restartMs;
+    }
+
+    /** Returns the earliest time of an event that the station may repeat after the last gap. */
+    long getBacklogStartMs() {
+        return backlogStartMs;
+    }
+
+    /** Returns true if earlier leaders logged this stream, so that sequence numbers identify what they logged. */
+    boolean continuesPreviousTerm() {
+        return epoch != null && previousTermStream.hasEpoch(epoch);
+    }
+
+    boolean wasLinkedAtTermStart() {
+        return wasLinkedAtTermStart;
+    }
+}

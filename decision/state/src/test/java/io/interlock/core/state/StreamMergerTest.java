@@ -1,0 +1,272 @@
+package io.interlock.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.AlarmCode;
+import io.interlock.core.api.Decision;
+import io.interlock.core.api.Movement;
+import io.interlock.core.api.Reading;
+import io.interlock.core.api.ReasonCode;
+import io.interlock.core.api.Request;
+import io.interlock.core.api.RuleModes;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.api.telemetry.StationReport.PointChange;
+import io.interlock.core.api.telemetry.TelemetryBatch;
+import io.interlock.core.model.Action;
+import io.interlock.core.model.Position;
+import io.interlock.core.model.TestNetworkBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The IEC 104 station A has the closed breakers B0 and B1 on one busbar. The leader follows g1 at first. */
+class StreamMergerTest {
+    private final TestInterlock interlock = new TestInterlock(
+            new TestNetworkBuilder()
+                    .addBreaker("B0", "bus", "n0", Position.CLOSED)
+                    .addBreaker("B1", "bus", "n1", Position.CLOSED)
+                    .buildDefinition(),
+            RuleModes.DEFAULTS);
+    private final Gateway first = new Gateway("g1", 100);
+    private final Gateway second = new Gateway("g2", 200);
+    private Gateway followed = first;
+
+    /** Reports the changes of B1. */
+    private final class Gateway {
+        private final String id;
+        private final List<PointChange> changes = new ArrayList<>();
+        private long epoch;
+        private long sequence;
+        private PointValue value = PointValue.CLOSED;
+
+        Gateway(String id, long epoch) {
+            this.id = id;
+            this.epoch = epoch;
+        }
+
+        Gateway addMovement(PointValue target) {
+            changes.add(new PointChange(++sequence, "B1", PointValue.UNCONFIRMED));
+            changes.add(new PointChange(++sequence, "B1", target));
+            value = target;
+            return this;
+        }
+
+        Gateway addReclosedTrip(boolean isBacklog) {
+            changes.add(new PointChange(++sequence, "B1", PointValue.UNCONFIRMED));
+            changes.add(new PointChange(
+                    ++sequence,
+                    "B1",
+                    PointValue.UNCONFIRMED,
+                    isBacklog ? null : Position.OPEN,
+                    isBacklog ? Position.OPEN : null));
+            changes.add(new PointChange(++sequence, "B1", PointValue.CLOSED));
+            return this;
+        }
+
+        void sendChanges() {
+            sendReport(null);
+        }
+
+        void sendSnapshot() {
+            sendReport(new StationReport.Snapshot(
+                    List.of(
+                            new StationReport.PointReading("B0", PointValue.CLOSED),
+                            new StationReport.PointReading("B1", value)),
+                    1,
+                    List.of()));
+        }
+
+        void restartStream() {
+            interlock.disconnectStation(id, "A");
+            interlock.advanceSilently(10);
+            epoch++;
+            sendSnapshot();
+        }
+
+        void takeOver() {
+            followed = this;
+            interlock.advanceSilently(10);
+            sendSnapshot();
+        }
+
+        private void sendReport(StationReport.Snapshot snapshot) {
+            List<StationReport> reports = List.of(new StationReport(
+                    "A",
+                    epoch,
+                    sequence - changes.size(),
+                    sequence,
+                    snapshot,
+                    List.copyOf(changes),
+                    List.of(),
+                    interlock.createWatermark(0)));
+            changes.clear();
+            boolean isFollowed = equals(followed);
+            interlock
+                    .getDecider()
+                    .decideTelemetry(new TelemetryBatch(
+                            id,
+                            isFollowed ? reports : List.of(),
+                            List.of("A"),
+                            List.of(),
+                            false,
+                            isFollowed ? Set.of("A") : Set.of(),
+                            isFollowed ? List.of() : reports));
+        }
+    }
+
+    @BeforeEach
+    void connectGateways() {
+        first.sendSnapshot();
+        second.sendSnapshot();
+        pollStation(3_000, first, second);
+    }
+
+    @Test
+    void recordsATripOfTheStandbyAtATakeoverAndNotAgainFromTheResumedGateway() {
+        second.addReclosedTrip(false).sendChanges();
+        second.takeOver();
+        assertThat(listMovements()).containsExactly(Action.OPEN, Action.CLOSE);
+        assertThat(interlock.getState().findAlarm(AlarmCode.TRIP, "A")).isNotNull();
+        assertThat(interlock.getReading("B1")).isEqualTo(Reading.CLOSED);
+
+        pollStation(20_000, second);
+        first.sendChanges();
+        first.addReclosedTrip(false).sendChanges();
+        pollStation(5_000, first, second);
+        assertThat(listMovements()).hasSize(2);
+    }
+
+    @Test
+    void recordsTheBacklogThatTheFormerGatewaySendsToANewLeaderAfterATakeover() {
+        switchOffAndOn(first, second);
+        interlock.startTerm(6_000, 6_000);
+        second.takeOver();
+        first.addReclosedTrip(false).sendChanges();
+        pollStation(5_000, first, second);
+
+        assertThat(listMovements()).hasSize(4);
+    }
+
+    @Test
+    void recordsASecondTripThatOnlyTheStandbyReceives() {
+        first.addReclosedTrip(false).sendChanges();
+        pollStation(3_000, first, second);
+        Decision permit = interlock.requestPermit("alice", "B0", Action.OPEN);
+        second.addReclosedTrip(false).sendChanges();
+        pollStation(500, first, second);
+
+        assertThat(listMovements()).hasSize(4);
+        StateFixtures.assertRefused(interlock.dispatchPermit(permit), ReasonCode.SECTION_CHANGED);
+    }
+
+    @Test
+    void changesSectionsForAnEventAtTheStandbyThatEndsInNoMovement() {
+        Decision permit = interlock.requestPermit("alice", "B0", Action.OPEN);
+        second.addMovement(PointValue.CLOSED).sendChanges();
+        pollStation(500, first, second);
+
+        assertThat(listMovements()).isEmpty();
+        StateFixtures.assertRefused(interlock.dispatchPermit(permit), ReasonCode.SECTION_CHANGED);
+    }
+
+    @Test
+    void recordsATripOnceIfAReplyOvertakesItsEventsAtTheFollowedGateway() {
+        second.addReclosedTrip(false).sendChanges();
+        pollStation(1_000, first, second);
+        first.addReclosedTrip(false).sendChanges();
+        pollStation(5_000, first, second);
+
+        assertThat(listMovements()).containsExactly(Action.OPEN, Action.CLOSE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsNothingTwiceFromALaggingStandby(boolean hasNewLeader) {
+        for (int count = 0; count < 40; count++) {
+            switchOffAndOn(first);
+            second.addMovement(PointValue.OPEN).addMovement(PointValue.CLOSED);
+        }
+        Movement expected = findLastMovement();
+        if (hasNewLeader) {
+            interlock.startTerm(0);
+        }
+        pollStation(5_000, first, second);
+        second.takeOver();
+
+        assertThat(findLastMovement()).isEqualTo(expected);
+    }
+
+    @Test
+    void recordsOnlyThePartOfABacklogThatTheLogLacks() {
+        switchOffAndOn(first);
+        second.restartStream();
+        second.takeOver();
+        second.addReclosedTrip(true).sendChanges();
+        assertThat(listMovements()).hasSize(2);
+
+        second.addReclosedTrip(true).sendChanges();
+        assertThat(listMovements()).hasSize(4);
+    }
+
+    @Test
+    void recordsATripInTheBacklogOfAGatewayThatHadReportedAllEarlierMovements() {
+        switchOffAndOn(first);
+        first.restartStream();
+        first.addReclosedTrip(true).sendChanges();
+
+        assertThat(listMovements()).hasSize(4);
+    }
+
+    @Test
+    void keepsAReleaseAtATakeoverOnlyIfTheStandbyHadNoGap() {
+        first.addMovement(PointValue.OPEN).sendChanges();
+        second.addMovement(PointValue.OPEN).sendChanges();
+        interlock.submitRequest("alice", new Request.ReleaseSwitches(null, List.of("B1"), false, null, "patrolled"));
+        second.takeOver();
+        assertThat(interlock.getState().findOpenSwitch(getBreakerIndex()).releasedBy())
+                .isEqualTo("alice");
+
+        first.restartStream();
+        first.takeOver();
+        assertThat(interlock.getState().findOpenSwitch(getBreakerIndex()).isUnreleasedTrip())
+                .isTrue();
+    }
+
+    private void switchOffAndOn(Gateway... gateways) {
+        for (PointValue target : List.of(PointValue.OPEN, PointValue.CLOSED)) {
+            for (Gateway gateway : gateways) {
+                gateway.addMovement(target).sendChanges();
+            }
+            pollStation(3_000, gateways);
+        }
+    }
+
+    private void pollStation(long durationMs, Gateway... gateways) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 500) {
+            interlock.advanceSilently(500);
+            List.of(gateways).forEach(Gateway::sendChanges);
+        }
+    }
+
+    private int getBreakerIndex() {
+        return interlock.getState().getModel().getPoints().requireIndex("B1");
+    }
+
+    private Movement findLastMovement() {
+        return interlock.getState().findLastMovement(getBreakerIndex());
+    }
+
+    private List<Action> listMovements() {
+        InterlockState replica = new InterlockState(interlock.getModels());
+        return interlock.getEntries().stream()
+                .flatMap(entry -> replica.applyEntry(entry, entry.term()).events().stream())
+                .filter(event -> event.resource() instanceof Movement)
+                .map(event -> ((Movement) event.resource()).action())
+                .toList();
+    }
+}
