@@ -32,6 +32,18 @@ class HandshakeLimiterTest {
     }
 
     @Test
+    void limitsPendingHandshakesOfAllAddresses() throws UnknownHostException {
+        long pendingCount = 0;
+        for (byte host = 1; host <= 100; host++) {
+            InetAddress address = InetAddress.getByAddress(new byte[] {127, 0, 0, host});
+            pendingCount += IntStream.range(0, 2_000)
+                    .filter(index -> limiter.tryStartHandshake(address, 0))
+                    .count();
+        }
+        assertThat(pendingCount).isEqualTo(4_096);
+    }
+
+    @Test
     void limitsPendingHandshakes() {
         assertThat(IntStream.range(0, 5_000).filter(index -> limiter.tryStartHandshake(ADDRESS, 0)))
                 .hasSize(HandshakeLimiter.MAX_PENDING_HANDSHAKES);

@@ -7,12 +7,11 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
@@ -36,10 +35,11 @@ public record CsvTable(List<String> columns, List<Row> rows) {
     private static final Pattern PADDING = Pattern.compile("^[\\h\\v]++|(?<![\\h\\v])[\\h\\v]++$");
 
     /** One data row. {@code lineNumber} is the line of the file on which it ends, from 1. */
-    public record Row(long lineNumber, List<String> columns, List<String> cells) {
+    public record Row(long lineNumber, Map<String, Integer> indexByColumn, List<String> cells) {
         /** Returns the trimmed cell, or an empty string if the table or this row has no such column. */
         public String get(String column) {
-            int index = columns.indexOf(NORMALIZED_NAMES.computeIfAbsent(column, CsvTable::normalizeName));
+            int index =
+                    indexByColumn.getOrDefault(NORMALIZED_NAMES.computeIfAbsent(column, CsvTable::normalizeName), -1);
             return index >= 0 && index < cells.size() ? cells.get(index) : "";
         }
 
@@ -125,9 +125,10 @@ public record CsvTable(List<String> columns, List<Row> rows) {
                 records.next();
             }
             List<String> columns = normalizeNames(records.next());
-            Set<String> uniqueColumns = new HashSet<>();
-            for (String column : columns) {
-                if (!column.isEmpty() && !uniqueColumns.add(column)) {
+            Map<String, Integer> indexByColumn = new HashMap<>();
+            for (int index = 0; index < columns.size(); index++) {
+                String column = columns.get(index);
+                if (!column.isEmpty() && indexByColumn.put(column, index) != null) {
                     throw new InvalidInputException("the header has the column \"" + column + "\" twice");
                 }
             }
@@ -135,7 +136,7 @@ public record CsvTable(List<String> columns, List<Row> rows) {
             while (records.hasNext()) {
                 List<String> cells =
                         records.next().stream().map(CsvTable::trimCell).toList();
-                Row row = new Row(parser.getCurrentLineNumber(), columns, cells);
+                Row row = new Row(parser.getCurrentLineNumber(), indexByColumn, cells);
                 if (!cells.stream().skip(columns.size()).allMatch(String::isEmpty)) {
                     throw row.createError(
                             "the row has " + cells.size() + " cells, but the header has " + columns.size());

@@ -7,7 +7,6 @@ import io.interlock.server.http.events.EventHub;
 import io.interlock.server.http.routes.RouteTable;
 import io.interlock.server.http.routing.ProblemException;
 import io.interlock.server.http.routing.RequestDispatcher;
-import io.interlock.server.http.routing.SharedQuota;
 import io.interlock.transport.Addresses;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Deployable;
@@ -18,7 +17,6 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
-import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
@@ -51,7 +49,7 @@ public final class ApiServer implements AutoCloseable {
     private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
     private final ExecutorService workers = createWorkers();
     private final EventHub eventHub;
-    private final SharedQuota connectionQuota = new SharedQuota(MAX_CONNECTIONS);
+
     private final int eventLoopCount =
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOP_COUNT);
 
@@ -85,9 +83,12 @@ public final class ApiServer implements AutoCloseable {
     }
 
     public static Vertx createVertx(int eventLoopCount) {
-        return Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(eventLoopCount)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        return Vertx.builder()
+                .withTransport(ConnectionLimiter.createTransport(MAX_CONNECTIONS))
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(eventLoopCount)
+                        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
+                .build();
     }
 
     /** Stops accepting requests, and gives those in progress a short time to finish. */
@@ -105,7 +106,6 @@ public final class ApiServer implements AutoCloseable {
 
     private void startListening(HttpServerOptions options, RequestDispatcher dispatcher) {
         Supplier<Deployable> listener = () -> context -> vertx.createHttpServer(options)
-                .connectionHandler(this::admitConnection)
                 .invalidRequestHandler(RequestDispatcher::rejectInvalidRequest)
                 .requestHandler(dispatcher)
                 .listen()
@@ -119,15 +119,6 @@ public final class ApiServer implements AutoCloseable {
             throw new InvalidInputException(
                     "cannot serve HTTP on %s:%d: %s".formatted(options.getHost(), options.getPort(), e.getMessage()),
                     e);
-        }
-    }
-
-    private void admitConnection(HttpConnection connection) {
-        String address = connection.remoteAddress().hostAddress();
-        if (connectionQuota.tryAcquire(address, 1)) {
-            connection.closeHandler(ignored -> connectionQuota.release(address, 1));
-        } else {
-            connection.close();
         }
     }
 

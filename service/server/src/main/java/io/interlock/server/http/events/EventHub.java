@@ -264,7 +264,7 @@ public final class EventHub implements AutoCloseable {
         int byteCount = parts.stream().mapToInt(Buffer::length).sum();
         if (responseQuota.tryWrite(
                 subscriber.user,
-                subscriber.response,
+                subscriber.request,
                 byteCount,
                 () -> subscriber.writeEvents(parts).onSuccess(ignored -> {
                     if (!isCaughtUp) {

@@ -7,6 +7,7 @@ import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.http.HttpServerRequestInternal;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ final class Subscriber {
 
     final long startNs = System.nanoTime();
     final String user;
+    final HttpServerRequest request;
     final HttpServerResponse response;
     final Set<EventType> types;
     final String station;
@@ -46,7 +48,8 @@ final class Subscriber {
         }
         station = types.contains(EventType.STATION) ? exchange.getParameter("station") : "";
         user = exchange.getUser().name();
-        response = exchange.request().response();
+        request = exchange.request();
+        response = request.response();
         context = ((HttpServerRequestInternal) exchange.request()).context();
         authorizer = exchange.authorizer();
         authorization = authorizer.get();

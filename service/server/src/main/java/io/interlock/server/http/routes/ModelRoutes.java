@@ -2,7 +2,6 @@ package io.interlock.server.http.routes;
 
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import io.interlock.core.api.AdminAction;
 import io.interlock.core.api.AdminChange;
@@ -75,7 +74,8 @@ final class ModelRoutes {
 
     private CompletableFuture<Resource> proposeModel(Exchange exchange) {
         String justification = exchange.getParameter("justification");
-        return supplyAsync(() -> validateAndEncode(exchange.body()), context.workers())
+        return context.uploads()
+                .parseBody(exchange, () -> validateAndEncode(exchange.body()))
                 .thenCompose(model -> context.submitRequest(
                         exchange,
                         new Request.ProposeModel(

@@ -56,10 +56,11 @@ final class OrderRoutes {
                         .acceptBody(OrderRequest.CreateOrder.class, ScheduleFiles.MAX_BYTES, ApiHeaders.JSON)
                         .replyWith(
                                 SwitchingOrder.class,
-                                exchange -> CompletableFuture.supplyAsync(
+                                exchange -> context.uploads()
+                                        .parseBody(
+                                                exchange,
                                                 () -> RouteContext.bindRequest(
-                                                        exchange, OrderRequest.CreateOrder.class),
-                                                context.workers())
+                                                        exchange, OrderRequest.CreateOrder.class))
                                         .thenCompose(request -> context.submitRequest(exchange, request))),
                 Route.define(GET, "/v1/orders/{orderId}", "Get an active or ended order with its steps")
                         .replyWith(

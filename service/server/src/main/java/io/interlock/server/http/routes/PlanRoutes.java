@@ -2,7 +2,6 @@ package io.interlock.server.http.routes;
 
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import io.interlock.console.view.ElementResolver;
 import io.interlock.core.api.OpenSwitchList;
@@ -109,10 +108,11 @@ final class PlanRoutes {
                 .acceptBody(Schedule.class, ScheduleFiles.MAX_BYTES, ApiHeaders.JSON, ApiHeaders.CSV)
                 .replyWith(
                         replyType,
-                        exchange -> supplyAsync(
+                        exchange -> context.uploads()
+                                .parseBody(
+                                        exchange,
                                         () -> ScheduleFiles.parseSchedule(
-                                                exchange.body().getBytes()),
-                                        context.workers())
+                                                exchange.body().getBytes()))
                                 .thenCompose(schedule -> context.readState(
                                         exchange,
                                         QueryClass.STUDY,

@@ -20,7 +20,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** What the routes share: the replica, worker threads for parsing and encoding, and the ways to read and write state. */
-record RouteContext(ReplicaService service, Executor workers, Downloads downloads) {
+record RouteContext(ReplicaService service, Executor workers, Downloads downloads, UploadParser uploads) {
     /** Completes {@code route} as one that binds a {@code requestType} and returns its committed reply. */
     Route defineLoggedRequest(Route.Builder route, Class<? extends Request> requestType, Class<?> replyType) {
         return route.addQueryParameter("requestId", "The idempotency key, as an alternative to the field in the body.")

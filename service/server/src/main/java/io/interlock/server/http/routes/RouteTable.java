@@ -25,7 +25,7 @@ public final class RouteTable {
             EventHub eventHub,
             PrometheusMeterRegistry registry,
             List<String> peerUrls) {
-        RouteContext context = new RouteContext(service, workers, new Downloads());
+        RouteContext context = new RouteContext(service, workers, new Downloads(), new UploadParser(workers));
         ClusterRoutes clusterRoutes = new ClusterRoutes(context);
         List<Route> routes = new ArrayList<>();
         routes.addAll(CommandRoutes.createPermitRoutes(context));

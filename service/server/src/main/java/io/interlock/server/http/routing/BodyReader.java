@@ -4,8 +4,9 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Buffers request bodies, within a limit for each request and a limit for all partly received ones together. */
+/** Buffers request bodies, within a limit for each request and a limit for those of all unanswered requests together. */
 final class BodyReader {
     /** One user gets half, which exceeds the largest model upload. */
     private static final long MAX_TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 5;
@@ -13,18 +14,18 @@ final class BodyReader {
     /** Bodies up to this size do not count toward the total, so that uploads never cause a command to be shed. */
     private static final int UNCOUNTED_BYTES = 4 << 10;
 
-    /** The token is checked before the body is read, so a slow body must not extend its validity for long. */
     private static final long BASE_TIMEOUT_MS = 10_000;
 
     private static final long MIN_BYTES_PER_MS = 1_000;
 
     private final SharedQuota quota = new SharedQuota(MAX_TOTAL_BYTES);
 
-    /** Must run on the event loop of {@code request}. */
-    CompletableFuture<Buffer> readBody(HttpServerRequest request, Route route, String client) {
+    /** Passes the body to {@code handler}, and charges it until that has a result. Must run on the event loop of {@code request}. */
+    <T> CompletableFuture<T> readBody(
+            HttpServerRequest request, Route route, String client, Function<Buffer, CompletableFuture<T>> handler) {
         if (route.requestBody() == null) {
             request.resume();
-            return CompletableFuture.completedFuture(Buffer.buffer());
+            return handler.apply(Buffer.buffer());
         }
         int maxBytes = route.maxBodyBytes();
         CompletableFuture<Buffer> result = new CompletableFuture<>();
@@ -52,10 +53,9 @@ final class BodyReader {
                 new ProblemException(400, "The body is incomplete: " + error.getMessage())));
         request.endHandler(ignored -> result.complete(body));
         request.resume();
-        return result.whenComplete((value, error) -> {
-            vertx.cancelTimer(timerId);
-            quota.release(client, countBytes(body.length()));
-        });
+        return result.whenComplete((value, error) -> vertx.cancelTimer(timerId))
+                .thenCompose(handler)
+                .whenComplete((value, error) -> quota.release(client, countBytes(body.length())));
     }
 
     private static int countBytes(int bodyLength) {

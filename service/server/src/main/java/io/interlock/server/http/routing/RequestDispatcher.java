@@ -8,6 +8,7 @@ import io.interlock.core.api.User;
 import io.interlock.protocol.codec.Json;
 import io.interlock.protocol.http.ApiHeaders;
 import io.interlock.protocol.http.Problem;
+import io.interlock.server.http.routing.RequestQuota.Reservation;
 import io.interlock.server.http.routing.Route.Access;
 import io.interlock.server.http.routing.RouteMatcher.Match;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -38,11 +39,14 @@ import org.jspecify.annotations.Nullable;
 public final class RequestDispatcher implements Handler<HttpServerRequest> {
     private static final String BEARER_PREFIX = "Bearer ";
 
+    private static final String UNREAD_RESPONSES = "Too many bytes of earlier responses are unread";
+
     private final RouteMatcher router;
     private final BiFunction<String, Access, CompletableFuture<Authentication>> authenticator;
     private final Supplier<String> roleSupplier;
     private final HttpMetrics metrics;
     private final BodyReader bodyReader = new BodyReader();
+    private final RequestQuota requestQuota = new RequestQuota();
     private final ResponseQuota responseQuota = new ResponseQuota();
 
     public RequestDispatcher(
@@ -62,6 +66,7 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                 .putHeader(ApiHeaders.ROLE, roleSupplier.get())
                 .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
                 .putHeader("x-content-type-options", "nosniff");
+        Reservation reservation = requestQuota.new Reservation(request);
         try {
             String path = requireNonNullElse(request.path(), "");
             if (path.startsWith("/v1/")) {
@@ -69,27 +74,30 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                 // safe.
                 response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
             }
-            routeRequest(request, path);
+            routeRequest(request, path, reservation);
         } catch (RuntimeException e) {
-            sendProblem(response, e);
+            sendProblem(request, reservation, e);
         }
     }
 
     /** Answers a request that is not valid HTTP, or whose request line or header is too long. */
     public static void rejectInvalidRequest(HttpServerRequest request) {
-        sendProblem(
-                request.response(), new ProblemException(400, "The request line or header is malformed or too long"));
+        sendContent(
+                request.response(),
+                prepareProblem(
+                        request.response(),
+                        new ProblemException(400, "The request line or header is malformed or too long")));
         request.connection().close();
     }
 
-    private void routeRequest(HttpServerRequest request, String path) {
+    private void routeRequest(HttpServerRequest request, String path, Reservation reservation) {
         List<Match> matches = router.findMatches(path);
         if (matches.isEmpty()) {
             throw new ProblemException(404, "There is no route " + path + "; see /openapi.json");
         }
         for (Match match : matches) {
             if (match.route().method().equals(request.method())) {
-                executeRoute(request, match.route(), collectParameters(request, match));
+                executeRoute(request, match.route(), collectParameters(request, match), reservation);
                 return;
             }
         }
@@ -103,38 +111,54 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                 .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, methods)
                 .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, last-event-id")
                 .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "7200")
-                .setStatusCode(204)
-                .end();
+                .setStatusCode(204);
+        reservation.endResponse(0, 0, request.response()::end);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The last stage sends every failure as a problem document.
-    private void executeRoute(HttpServerRequest request, Route route, Map<String, String> parameters) {
+    private void executeRoute(
+            HttpServerRequest request, Route route, Map<String, String> parameters, Reservation reservation) {
         long startNs = System.nanoTime();
         Executor eventLoop = createEventLoopExecutor();
         String header = request.getHeader(HttpHeaders.AUTHORIZATION);
         CompletableFuture<Optional<Authentication>> authorized = authorizeRequest(header, route);
+        reservation.admitRequest(
+                authorized.isDone() && !authorized.isCompletedExceptionally()
+                        ? authorized.join().map(found -> found.user().name()).orElse(null)
+                        : null);
         Supplier<CompletableFuture<?>> authorizer = () -> authorizeRequest(header, route);
         request.pause();
         authorized
                 .thenComposeAsync(
-                        user -> bodyReader
-                                .readBody(request, route, identifyClient(request, user))
-                                .thenApply(
-                                        body -> new Exchange(request, parameters, user.orElse(null), authorizer, body)),
+                        user -> bodyReader.readBody(
+                                request,
+                                route,
+                                identifyClient(request, user),
+                                body ->
+                                        // A client can delay its body beyond the validity of its token.
+                                        (route.requestBody() == null ? authorized : authorizer.get())
+                                                .thenComposeAsync(
+                                                        ignored -> runHandler(
+                                                                route,
+                                                                new Exchange(
+                                                                        request,
+                                                                        parameters,
+                                                                        user.orElse(null),
+                                                                        authorizer,
+                                                                        body),
+                                                                eventLoop),
+                                                        eventLoop)),
                         eventLoop)
-                // A client can delay its body beyond the validity of its token.
-                .thenCompose(exchange -> route.requestBody() == null
-                        ? CompletableFuture.completedFuture(exchange)
-                        : authorizer.get().thenApply(ignored -> exchange))
-                .thenComposeAsync(exchange -> runHandler(route, exchange, eventLoop), eventLoop)
                 .whenCompleteAsync(
                         (reply, error) -> {
                             HttpServerResponse response = request.response();
                             if (error != null) {
                                 discardBody(request);
-                                sendProblem(response, error);
-                            } else if (!response.headWritten() && !response.closed()) {
-                                sendReply(identifyClient(request, authorized.join()), response, reply);
+                                sendProblem(request, reservation, error);
+                            } else if (response.headWritten() || response.closed()) {
+                                reservation.releaseAtClose();
+                            } else {
+                                sendReply(identifyClient(request, authorized.join()), request, reservation, reply);
                             }
                             metrics.recordResponse(route, response.getStatusCode(), System.nanoTime() - startNs, reply);
                         },
@@ -165,13 +189,21 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
                 .orElseGet(() -> "address " + request.remoteAddress().hostAddress());
     }
 
-    /** Only a read yields {@link Content}, so the reply to a logged request is never withheld. */
-    private void sendReply(String client, HttpServerResponse response, Object reply) {
-        if (!(reply instanceof Content content)) {
-            sendContent(response, Content.encodeJson(reply));
+    /** Only a read yields {@link Content}, so unread downloads never withhold the reply to a logged request. */
+    private void sendReply(String client, HttpServerRequest request, Reservation reservation, Object reply) {
+        Content content = reply instanceof Content encoded ? encoded : Content.encodeJson(reply);
+        int byteCount = content.body().length();
+        Supplier<Future<Void>> write = () -> sendContent(request.response(), content);
+        if (byteCount <= ResponseQuota.UNCOUNTED_BYTES || (!(reply instanceof Content) && reservation.hasCapacity())) {
+            reservation.endResponse(byteCount, byteCount, write);
+        } else if (!(reply instanceof Content)) {
+            sendProblem(
+                    request,
+                    reservation,
+                    new ProblemException(503, UNREAD_RESPONSES + "; repeat the request with the same requestId"));
         } else if (!responseQuota.tryWrite(
-                client, response, content.body().length(), () -> sendContent(response, content))) {
-            sendProblem(response, new ProblemException(429, "Too many bytes of earlier responses are unread"));
+                client, request, byteCount, () -> reservation.endResponse(0, byteCount, write))) {
+            sendProblem(request, reservation, new ProblemException(429, UNREAD_RESPONSES));
         }
     }
 
@@ -232,22 +264,29 @@ public final class RequestDispatcher implements Handler<HttpServerRequest> {
         }
     }
 
-    private static void sendProblem(HttpServerResponse response, Throwable error) {
-        if (response.closed() || response.ended()) {
+    private static void sendProblem(HttpServerRequest request, Reservation reservation, Throwable error) {
+        HttpServerResponse response = request.response();
+        if (response.closed() || response.headWritten()) {
+            if (!response.ended()) {
+                // Only an aborted stream tells the client that the download is incomplete.
+                ResponseQuota.abortResponse(request);
+            }
+            reservation.releaseAtClose();
             return;
         }
-        if (response.headWritten()) {
-            // Only an aborted stream tells the client that the download is incomplete.
-            response.reset(2);
-            return;
-        }
+        Content content = prepareProblem(response, error);
+        int byteCount = content.body().length();
+        reservation.endResponse(byteCount, byteCount, () -> sendContent(response, content));
+    }
+
+    /** Sets the status and header of {@code response} for {@code error}, and returns its body. */
+    private static Content prepareProblem(HttpServerResponse response, Throwable error) {
         Problem problem = ProblemException.toProblem(error);
+        response.setStatusCode(problem.status());
         if (problem.status() == 401) {
             response.putHeader("www-authenticate", "Bearer");
         }
-        sendContent(
-                response.setStatusCode(problem.status()),
-                new Content(Problem.MEDIA_TYPE, Buffer.buffer(Json.write(problem))));
+        return new Content(Problem.MEDIA_TYPE, Buffer.buffer(Json.write(problem)));
     }
 
     private static Future<Void> sendContent(HttpServerResponse response, Content content) {

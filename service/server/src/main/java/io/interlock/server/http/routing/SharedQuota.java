@@ -32,7 +32,8 @@ public final class SharedQuota {
         addAmount(client, -amount);
     }
 
-    private void addAmount(String client, long amount) {
+    /** Charges {@code amount} even beyond the capacity. */
+    synchronized void addAmount(String client, long amount) {
         amountByClient.merge(client, amount, Long::sum);
         amountByClient.remove(client, 0L);
         freeAmount -= amount;

@@ -6,9 +6,11 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpVersion;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +23,7 @@ final class TestDispatcher implements AutoCloseable {
     final AtomicInteger authenticationCount = new AtomicInteger();
     private final Vertx vertx = Vertx.vertx();
     private final HttpClientAgent client;
-    final int port;
+    private final int port;
 
     TestDispatcher(Route... routes) {
         port = vertx.createHttpServer(new HttpServerOptions()
@@ -36,11 +38,25 @@ final class TestDispatcher implements AutoCloseable {
                 .listen(0, "127.0.0.1")
                 .await()
                 .actualPort();
-        client = vertx.createHttpClient();
+        client = vertx.createHttpClient(createClientOptions());
     }
 
     HttpClientRequest createRequest(HttpMethod method, String path, String token) {
-        return client.request(method, port, "127.0.0.1", path).await().putHeader("Authorization", "Bearer " + token);
+        return client.request(method, path).await().putHeader("Authorization", "Bearer " + token);
+    }
+
+    /** Returns an HTTP/2 client with one connection, whose flow control admits no response body. */
+    HttpClientAgent createStalledClient() {
+        return vertx.createHttpClient(
+                createClientOptions().setInitialSettings(new Http2Settings().setInitialWindowSize(0)));
+    }
+
+    private HttpClientOptions createClientOptions() {
+        return new HttpClientOptions()
+                .setProtocolVersion(HttpVersion.HTTP_2)
+                .setHttp2ClearTextUpgrade(false)
+                .setDefaultHost("127.0.0.1")
+                .setDefaultPort(port);
     }
 
     private CompletableFuture<Authentication> authenticateToken(String token) {
