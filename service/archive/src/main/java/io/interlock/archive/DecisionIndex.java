@@ -49,6 +49,7 @@ final class DecisionIndex {
             highKey = Arrays.compareUnsigned(cursorKey, highKey) < 0 ? cursorKey : highKey;
         }
         List<Decision> decisions = new ArrayList<>();
+        PageBudget budget = new PageBudget(query.limit());
         List<byte[]> scannedKeys = new ArrayList<>();
         if (Arrays.compareUnsigned(lowKey, highKey) < 0) {
             store.scan(lowKey, highKey, KeyValueStore.Order.DESCENDING, row -> {
@@ -56,11 +57,12 @@ final class DecisionIndex {
                 Decision decision = decisionLoader.apply(Keys.readNumber(row.key(), 0));
                 if (query.matchesFilters(decision)) {
                     decisions.add(decision);
+                    budget.addRecord(decision);
                 }
-                return decisions.size() < query.limit() && scannedKeys.size() < MAX_SCANNED_ROWS;
+                return !budget.isExhausted() && scannedKeys.size() < MAX_SCANNED_ROWS;
             });
         }
-        if (decisions.size() < query.limit() && scannedKeys.size() < MAX_SCANNED_ROWS) {
+        if (!budget.isExhausted() && scannedKeys.size() < MAX_SCANNED_ROWS) {
             return new DecisionPage(decisions, null, Map.of());
         }
         byte[] lastKey = scannedKeys.getLast();

@@ -55,6 +55,7 @@ record SwitchEventIndex<T extends Resource>(
                 requireNonNullElse(query.cursor(), (Long.MAX_VALUE - 1) + "-0").split("-", -1);
         long cursorVersion = Long.parseLong(cursor[0]);
         int scannedCount = 0;
+        PageBudget budget = new PageBudget(query.limit() - page.size());
         byte[] lowKey = Keys.appendNumber(prefix, 0);
         for (KeyValueStore.Row row = store.findFirst(
                         lowKey, Keys.appendNumber(prefix, cursorVersion + 1), KeyValueStore.Order.DESCENDING);
@@ -69,11 +70,12 @@ record SwitchEventIndex<T extends Resource>(
                 boolean isMatch = type.isInstance(resource)
                         && matchesScope(type.cast(resource), query)
                         && filter.test(type.cast(resource));
-                if ((isMatch && page.size() == query.limit()) || ++scannedCount > MAX_SCANNED_EVENTS) {
+                if ((isMatch && budget.isExhausted()) || ++scannedCount > MAX_SCANNED_EVENTS) {
                     return version + "-" + endIndex;
                 }
                 if (isMatch) {
                     page.add(type.cast(resource));
+                    budget.addRecord(resource);
                 }
             }
         }
