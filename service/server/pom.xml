@@ -48,6 +48,20 @@
     </dependency>
     <dependency>
       <groupId>io.interlock</groupId>
+      <artifactId>interlock-explain</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
+      <artifactId>interlock-state</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.interlock</groupId>
       <artifactId>interlock-transport</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

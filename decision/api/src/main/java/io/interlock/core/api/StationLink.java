@@ -33,6 +33,18 @@ public record StationLink(
         NEVER_REPORTED
     }
 
+    /** Returns whether both are equal apart from {@code ageMs}. */
+    public boolean hasSameContent(StationLink other) {
+        return equals(new StationLink(
+                other.station,
+                other.status,
+                ageMs,
+                other.gateways,
+                other.pendingDevices,
+                other.activeGateway,
+                other.problems));
+    }
+
     public static int countFresh(List<StationLink> links) {
         return (int)
                 links.stream().filter(link -> link.status() == Status.FRESH).count();

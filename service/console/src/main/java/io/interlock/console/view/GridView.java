@@ -156,12 +156,7 @@ public final class GridView {
 
     public List<StationLink> getLinks(@Nullable GridView base) {
         return IntStream.range(0, links.size())
-                .filter(station -> base == null
-                        || links.get(station).status()
-                                != base.links.get(station).status()
-                        || !links.get(station)
-                                .gateways()
-                                .equals(base.links.get(station).gateways()))
+                .filter(station -> base == null || !links.get(station).hasSameContent(base.links.get(station)))
                 .mapToObj(links::get)
                 .toList();
     }

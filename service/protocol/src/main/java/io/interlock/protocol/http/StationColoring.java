@@ -8,6 +8,7 @@ import io.interlock.core.api.StationLink;
 import io.interlock.core.api.Tag;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Everything that the diagram of a station shows, at one version. Maps are keyed by section id and by point id.
  *
@@ -34,14 +35,20 @@ public record StationColoring(
 
     /** Compares everything but the version and the ages, which change continuously. */
     public boolean hasSameContent(StationColoring other) {
-        return link.status() == other.link.status()
+        return link.hasSameContent(other.link)
                 && shadow == other.shadow
-                && link.problems().equals(other.link.problems())
                 && sections.equals(other.sections)
                 && readings.equals(other.readings)
                 && permits.equals(other.permits)
                 && tags.equals(other.tags)
                 && trips.equals(other.trips)
-                && sensorsOutOfService.equals(other.sensorsOutOfService);
+                && sensorsOutOfService.equals(other.sensorsOutOfService)
+                && getLastKnownReadings().equals(other.getLastKnownReadings());
+    }
+
+    private Map<String, Reading> getLastKnownReadings() {
+        return lastKnown.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().value()));
     }
 }

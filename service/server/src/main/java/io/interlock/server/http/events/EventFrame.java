@@ -37,8 +37,9 @@ final class EventFrame {
                                 colors.complete() || !colors.sections().isEmpty());
             case OVERVIEW ->
                 Stream.of(view.getOverview(base))
-                        .filter(overview ->
-                                overview.complete() || !overview.stations().isEmpty());
+                        .filter(overview -> overview.complete()
+                                || !overview.stations().isEmpty()
+                                || !overview.lines().isEmpty());
             case LINK -> view.getLinks(base).stream();
             case STATION -> findStationChange(key.station(), base).stream();
             default -> Stream.empty();
