@@ -43,6 +43,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private final LinkLayer link;
     private final DataTransfer transfer;
     private final EventAcknowledger acknowledger;
+    private final IdleDetector idleDetector;
 
     /** The cluster for which this epoch holds. A proxy's connection can open before the gateway has a catalog. */
     private ClusterView cluster;
@@ -67,6 +68,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         link = new LinkLayer(
                 LinkLayer.Role.CONTROLLING, outstation.getLinkParameters(), this::sendFrame, clockOriginNs);
         transfer = new DataTransfer(this, driver, loop, this::toStationClockMs);
+        idleDetector = new IdleDetector(clockOriginNs);
         acknowledger = new EventAcknowledger(
                 link,
                 monitors,
@@ -91,6 +93,7 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
         acknowledger.updateLimit(nowNs);
         if (isBlockingStation()) {
             transfer.restartPollTimeouts(nowNs);
+            idleDetector.recordActivity(true, nowNs);
         }
         link.checkTimers(nowNs);
         if (link.isStarted()) {
@@ -214,6 +217,9 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
     private boolean acceptAsdu(byte[] asduBytes, long nowNs) {
         Asdu asdu = AsduCodec.decodeAsdu(asduBytes);
         int cause = AsduCodec.readCause(asduBytes);
+        idleDetector.recordActivity(
+                Cause.isEvent(cause) && cause != Cause.ACTIVATION_CONFIRMATION && cause != Cause.ACTIVATION_TERMINATION,
+                nowNs);
         boolean isOwnReply = Cause.isInterrogated(cause)
                 && transfer.acceptReplyHeader(AsduCodec.readCommonAddress(asduBytes), cause, nowNs);
         if (asdu == null) {
@@ -247,7 +253,8 @@ final class Iec104Connection extends DriverSession implements RequestSender, Sta
                 true,
                 monitor.getStation().settings().getMaxCommandDelayMs());
         transfer.addStation(
-                new StationReadings(monitor, (sequence, image) -> startStream(header, sequence, image)), nowNs);
+                new StationReadings(monitor, idleDetector, (sequence, image) -> startStream(header, sequence, image)),
+                nowNs);
     }
 
     private void checkCluster(long nowNs) {

@@ -30,6 +30,9 @@ final class MonitoredObject {
     /** True if {@link #latestEvent} may precede the latest movement that this connection has shown. */
     private boolean isEventOutdated;
 
+    /** True if {@link #latestEvent} may be older than the stream, as one from an earlier connection is. */
+    private boolean isEventInBacklog = true;
+
     /** The merged data of unknown age that arrived since the last poll was sent, if {@link #hasDataSincePoll}. */
     private int dataSincePoll;
 
@@ -117,19 +120,32 @@ final class MonitoredObject {
     /** Applies a spontaneous or cyclic value, and returns true if a poll should follow at once. */
     boolean applyEvent(int eventValue, long nowNs) {
         boolean wasChange = latestEvent.isChange();
-        if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
-            if (latestEvent.isPresent() && !isEventOutdated) {
-                station.publishPassedValue(pointIndex, latestEvent.getRawValue());
-            }
-            latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue));
-            isEventOutdated = true;
-        }
         boolean isInBacklog = station.recordEvent(nowNs);
-        isEventOutdated &= !movements.recordEvent(eventValue, nowNs) || isInBacklog;
+        if (!latestEvent.isPresent() || !isEquivalent(latestEvent.getRawValue(), eventValue)) {
+            publishEventPosition();
+            latestEvent.replaceEvent(eventValue, !isMissing && !isEquivalent(eventValue, rawValue));
+            if (isInBacklog || station.getMonitor().isLagging(nowNs)) {
+                latestEvent.markDelayed();
+            }
+            isEventOutdated = true;
+            isEventInBacklog = isInBacklog;
+        }
+        isEventOutdated &= !movements.recordEvent(eventValue, nowNs);
         if (wasChange || latestEvent.isChange()) {
             station.getMonitor().recordChange(latestEvent);
         }
         return applyUndatedValue(eventValue);
+    }
+
+    /** Reports the movement that only {@link #latestEvent} shows, if any. Call it before that is replaced or discarded. */
+    void publishEventPosition() {
+        if (latestEvent.isPresent() && !isEventOutdated) {
+            station.publishPassedValue(pointIndex, latestEvent.getRawValue(), isEventInBacklog);
+        }
+    }
+
+    void recordEmptyQueue(long timeNs) {
+        movements.recordEmptyQueue(timeNs);
     }
 
     /** Applies {@link #latestEvent} of another gateway, whose replies may have overtaken it. */
@@ -160,10 +176,15 @@ final class MonitoredObject {
         }
     }
 
-    /** Resets the value without a report, for a new stream. */
+    /** Makes the point unknown, because the end of a stream leaves the readings known while another gateway has a link. */
     void resetValue() {
         movements = new MovementFilter();
+        latestEvent.discardUnlessChange();
+        boolean wasUnconfirmed = rawValue == RawValue.UNCONFIRMED;
         rawValue = badQuality;
+        if (!wasUnconfirmed) {
+            station.publishPoint(pointIndex);
+        }
     }
 
     @Nullable

@@ -12,6 +12,10 @@ final class MovementFilter {
     /** Twice the time of a large general interrogation at 9.6 kbit/s. After it, an overtaken event counts as lost. */
     private static final long MAX_EVENT_DELAY_NS = SECONDS.toNanos(15);
 
+    /** How long a station may take to queue the event of a movement that its replies show. */
+    private static final long MAX_QUEUING_DELAY_NS = SECONDS.toNanos(2);
+
+    private boolean hasPosition;
     private boolean isClosed;
     private boolean hasReply;
 
@@ -48,6 +52,13 @@ final class MovementFilter {
         return false;
     }
 
+    /** Records that the station had no queued event at {@code timeNs}, so that the overtaken ones are lost. */
+    void recordEmptyQueue(long timeNs) {
+        if (timeNs - lastOvertakeNs >= MAX_QUEUING_DELAY_NS) {
+            overtakenCount = 0;
+        }
+    }
+
     private int countOvertakenMovements(long nowNs) {
         return nowNs - lastOvertakeNs < MAX_EVENT_DELAY_NS ? overtakenCount : 0;
     }
@@ -55,7 +66,9 @@ final class MovementFilter {
     private boolean updatePosition(int rawValue) {
         boolean wasClosed = isClosed;
         isClosed = rawValue == SWITCH_STATE_CLOSED_VALUE;
-        return isClosed != wasClosed;
+        boolean isNew = !hasPosition || isClosed != wasClosed;
+        hasPosition = true;
+        return isNew;
     }
 
     private static boolean isEndPosition(int rawValue) {

@@ -88,7 +88,15 @@ final class StationMonitor {
         return requireNonNull(events.get(new ObjectKey(point, address)));
     }
 
+    /** Returns true if the events that are read now may be older than other gateways assume, as after a pause. */
+    boolean isLagging(long nowNs) {
+        return nowNs - activeAtNs >= MAX_GATEWAY_LAG_NS;
+    }
+
     void discardEvents() {
+        if (readings != null) {
+            readings.getObjects().forEach(MonitoredObject::publishEventPosition);
+        }
         events.values().forEach(UnconfirmedEvent::discardEvent);
     }
 
@@ -103,6 +111,7 @@ final class StationMonitor {
 
     void recordTransferEnd() {
         changeTimesNs.clear();
+        events.values().forEach(UnconfirmedEvent::discardUnlessChange);
         if (readings != null) {
             readings = null;
             publishEvents();
@@ -169,7 +178,11 @@ final class StationMonitor {
         List<ObjectEvent> changes = new ArrayList<>();
         events.forEach((key, event) -> {
             if (event.isChange()) {
-                changes.add(new ObjectEvent(key.point(), key.address(), event.getRawValue()));
+                changes.add(new ObjectEvent(
+                        key.point(),
+                        key.address(),
+                        event.getRawValue(),
+                        event.isDelayed() && !station.settings().usesSingleActiveConnection()));
             }
         });
         // The report of another gateway may have removed acknowledged events from the log.
@@ -209,13 +222,16 @@ final class StationMonitor {
         Map<UnconfirmedEvent, Integer> values = indexValues(otherGatewayEvents);
         Map<UnconfirmedEvent, Integer> previousValues = indexValues(previous);
         boolean isOnlyReceiver = station.settings().usesSingleActiveConnection();
+        Map<UnconfirmedEvent, Integer> delayedValues = indexValues(
+                otherGatewayEvents.stream().filter(ObjectEvent::mayBeOutdated).toList());
         for (UnconfirmedEvent event : events.values()) {
             Integer value = values.get(event);
             boolean wasReported = Objects.equals(previousValues.get(event), event.getRawValue());
             // For a single active connection the leader orders the reports, so only its replay can lack an event.
             boolean mayBeUnknownToLeader = isOnlyReceiver ? received.isReplay() && !event.isAdopted() : !wasReported;
             boolean hasOwnEvent = (event.isChange() && mayBeUnknownToLeader)
-                    || mayHaveNewerEvent(event, value, isOnlyReceiver || received.isReplay());
+                    || mayHaveNewerEvent(
+                            event, value, isOnlyReceiver || received.isReplay() || delayedValues.containsKey(event));
             if (readings == null
                     ? !changeTimesNs.containsKey(event) && (value != null || !received.isReplay())
                     : !hasOwnEvent && (value != null || wasReported)) {

@@ -19,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The readings of one station on one connection, and the stream that reports them. */
 final class StationReadings {
-    private static final long MAX_INITIAL_BACKLOG_NS = SECONDS.toNanos(2);
+    private static final long MIN_INITIAL_BACKLOG_NS = SECONDS.toNanos(2);
+
+    /** Ends the backlog of a station that is never idle. */
+    private static final long MAX_INITIAL_BACKLOG_NS = SECONDS.toNanos(60);
 
     private final StationMonitor monitor;
+    private final IdleDetector idleDetector;
     private final BiFunction<Long, PointImage, ChangeStream> streamFactory;
     private final List<Point> points = new ArrayList<>();
     private final Map<String, Point> pointsById = new HashMap<>();
@@ -31,7 +35,7 @@ final class StationReadings {
     private ChangeStream stream;
     private @Nullable String pointProblem;
 
-    /** When the last event arrived that preceded the first poll of a stream. */
+    /** When the last event arrived that preceded the first poll of a stream, until the station is idle. */
     private @Nullable Long lastEarlyEventNs;
 
     /** A switch or sensor with its object; or, for a pair, the closed and the open contact. */
@@ -45,8 +49,12 @@ final class StationReadings {
     }
 
     /** {@code streamFactory} takes the sequence number and the image from which a stream starts. */
-    StationReadings(StationMonitor monitor, BiFunction<Long, PointImage, ChangeStream> streamFactory) {
+    StationReadings(
+            StationMonitor monitor,
+            IdleDetector idleDetector,
+            BiFunction<Long, PointImage, ChangeStream> streamFactory) {
         this.monitor = monitor;
+        this.idleDetector = idleDetector;
         this.streamFactory = streamFactory;
         commonAddressCount = monitor.getStation().listPolledCommonAddresses().size();
         for (PointAddress row : monitor.getStation().points()) {
@@ -129,9 +137,9 @@ final class StationReadings {
     }
 
     /** Reports that a switch is leaving the unconfirmed {@code rawValue}, unless only one contact of a pair has shown it. */
-    void publishPassedValue(int index, int rawValue) {
+    void publishPassedValue(int index, int rawValue, boolean isInBacklog) {
         if (points.get(index).objects().stream().allMatch(object -> object.getLatestRawValue() == rawValue)) {
-            stream.appendPassedValue(index, rawValue);
+            stream.appendPassedValue(index, rawValue, isInBacklog);
         }
     }
 
@@ -141,6 +149,12 @@ final class StationReadings {
         if (hasWatermark()) {
             long freshAtNs = Collections.min(pollTimesNsByCommonAddress.values());
             stream.advanceWatermark(freshAtNs, toStationClockMs.applyAsLong(freshAtNs));
+        }
+        if (idleDetector.wasIdleAt(sendTimeNs)) {
+            objects.forEach(object -> object.recordEmptyQueue(sendTimeNs));
+            if (lastEarlyEventNs != null && sendTimeNs - lastEarlyEventNs >= MIN_INITIAL_BACKLOG_NS) {
+                lastEarlyEventNs = null;
+            }
         }
         monitor.recordAnsweredRequest(sendTimeNs);
         monitor.publishEvents();

@@ -11,6 +11,7 @@ final class UnconfirmedEvent {
     private int rawValue;
     private boolean isChange;
     private boolean isAdopted;
+    private boolean isDelayed;
     private boolean isContradicted;
     private long contradictedSinceNs;
 
@@ -54,6 +55,7 @@ final class UnconfirmedEvent {
     void replaceEvent(int newRawValue, boolean newIsChange) {
         isChange = newIsChange;
         isAdopted = false;
+        isDelayed = false;
         isPresent = true;
         rawValue = newRawValue;
         isContradicted = false;
@@ -63,6 +65,22 @@ final class UnconfirmedEvent {
         if (!isContradicted) {
             isContradicted = true;
             contradictedSinceNs = nowNs;
+        }
+    }
+
+    /** Records that the event may have waited for any time before the gateway read it. */
+    void markDelayed() {
+        isDelayed = true;
+    }
+
+    boolean isDelayed() {
+        return isDelayed;
+    }
+
+    /** Call it when later events may be lost. An event that only repeats a reply is no evidence of a stale cache. */
+    void discardUnlessChange() {
+        if (!isChange()) {
+            discardEvent();
         }
     }
 

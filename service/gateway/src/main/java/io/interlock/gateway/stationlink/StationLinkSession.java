@@ -7,6 +7,7 @@ import io.interlock.gateway.driver.DriverContext;
 import io.interlock.gateway.driver.DriverSession;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.ClusterView;
+import io.interlock.gateway.stream.PointImage;
 import io.interlock.protocol.gateway.ReplicaToGateway.DeliverCommand;
 import io.interlock.protocol.station.CommandState;
 import io.interlock.protocol.station.CommandUpdate;
@@ -135,10 +136,13 @@ final class StationLinkSession extends DriverSession {
         if (!isSubscribed) {
             throw new InvalidInputException("snapshot arrived before subscribe");
         }
-        ChangeStream stream = startStream(
-                new ChangeStream.Header(station, snapshot.getEpoch(), snapshot.getIncarnation(), false, 0),
-                snapshot.getSequence(),
-                StationMessages.createImage(snapshot));
+        var header = new ChangeStream.Header(station, snapshot.getEpoch(), snapshot.getIncarnation(), false, 0);
+        PointImage image = StationMessages.createImage(snapshot);
+        ChangeStream current = getStream();
+        if (current != null && current.tryRefreshImage(header, snapshot.getSequence(), image)) {
+            return;
+        }
+        ChangeStream stream = startStream(header, snapshot.getSequence(), image);
         for (CommandUpdate update : snapshot.getCommandsList()) {
             stream.restoreCommandStatus(StationMessages.toReport(update), update.getDevice(), isPending(update));
         }

@@ -1,6 +1,7 @@
 package io.interlock.gateway.stream;
 
 import io.interlock.core.api.telemetry.CommandStatus;
+import io.interlock.core.api.telemetry.PointValue;
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.core.api.telemetry.StationReport.CommandReport;
 import io.interlock.core.api.telemetry.StationReport.PointChange;
@@ -9,7 +10,11 @@ import io.interlock.core.api.telemetry.StationReport.Watermark;
 import io.interlock.core.model.Position;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every change is kept in order, so a change and a change back are both reported. When too many wait, they are
  * replaced by a snapshot, and the resulting gap in the sequence ranges tells the replicas that anything may have changed.
- * Nothing is reported before the first watermark, by which replicas order the snapshots of different epochs.
+ * Nothing is reported before the first watermark, by which replicas order the snapshots of different epochs. The first
+ * report has the snapshot from which the stream started, and the changes since.
  */
 public final class ChangeStream {
     private static final int MIN_EVENT_CAPACITY = 4096;
@@ -31,6 +37,10 @@ public final class ChangeStream {
     private final CommandTable commands = new CommandTable();
     private final List<PointChange> unsentChanges = new ArrayList<>();
     private final List<CommandReport> unsentCommands = new ArrayList<>();
+
+    /** Until the first report or a gap, the value that each point of {@link #unsentChanges} had before them. */
+    private @Nullable Map<String, PointValue> initialValues = new HashMap<>();
+
     private List<String> reportedPendingDevices = List.of();
     private @Nullable StationPoints catalogEntry;
     private long sequence;
@@ -59,6 +69,7 @@ public final class ChangeStream {
     public ChangeStream(Header header, long sequence, PointImage image, StationSession session, StreamQueue queue) {
         this.header = header;
         this.sequence = sequence;
+        nextFromSequence = sequence;
         this.image = image;
         this.session = session;
         this.queue = queue;
@@ -83,22 +94,54 @@ public final class ChangeStream {
     /** Appends the event that sets point {@code index} to a {@link RawValue}, and returns true if it is a change. */
     public synchronized boolean appendUpdate(int index, int rawValue) {
         sequence++;
+        int previousRawValue = image.getRawValue(index);
         boolean isChange = image.setRawValue(index, rawValue);
-        if (isChange && reserveCapacity()) {
-            unsentChanges.add(new PointChange(sequence, image.getId(index), image.getValue(index)));
+        if (isChange) {
+            PointValue previous = image.classifyValue(index, previousRawValue);
+            // A private stream starts without values, so a point's first one belongs to the snapshot.
+            if (initialValues == null
+                    || !header.isPrivate()
+                    || (previous != PointValue.BAD_QUALITY && previous != PointValue.UNCONFIRMED)
+                    || initialValues.containsKey(image.getId(index))) {
+                addChange(new PointChange(sequence, image.getId(index), image.getValue(index)), previous);
+            }
         }
         return isChange;
     }
 
-    /** Appends the event that switch {@code index} has left the unconfirmed {@code rawValue}, if that is an end position. */
-    public synchronized void appendPassedValue(int index, int rawValue) {
+    /**
+     * Appends the event that switch {@code index} has left the unconfirmed {@code rawValue}, if that is an end position.
+     *
+     * @param isInBacklog true if the value may be older than this stream
+     */
+    public synchronized void appendPassedValue(int index, int rawValue, boolean isInBacklog) {
         Position position = image.findPassedPosition(index, rawValue);
         if (position != null) {
             sequence++;
-            if (reserveCapacity()) {
-                unsentChanges.add(new PointChange(sequence, image.getId(index), image.getValue(index), position));
+            PointValue value = image.getValue(index);
+            addChange(
+                    new PointChange(
+                            sequence,
+                            image.getId(index),
+                            value,
+                            isInBacklog ? null : position,
+                            isInBacklog ? position : null),
+                    value);
+        }
+    }
+
+    private void addChange(PointChange change, PointValue previous) {
+        if (reserveCapacity()) {
+            unsentChanges.add(change);
+            if (initialValues != null) {
+                initialValues.putIfAbsent(change.point(), previous);
             }
         }
+    }
+
+    /** Takes the raw values of a station's snapshot and returns true, if that snapshot only repeats this stream's state. */
+    public synchronized boolean tryRefreshImage(Header newHeader, long newSequence, PointImage newImage) {
+        return header.equals(newHeader) && sequence == newSequence && image.tryCopyEquivalentValues(newImage);
     }
 
     /** Appends the event that sets the status of a command. */
@@ -151,23 +194,27 @@ public final class ChangeStream {
     }
 
     /**
-     * Sets the station's points and thresholds. If they differ from the previous ones, returns true and replaces the
-     * unsent changes by a snapshot.
+     * Sets the station's points and thresholds. If they differ from the previous ones, a snapshot follows the
+     * unsent changes that are still valid.
      */
-    public synchronized boolean applyCatalog(StationPoints newEntry) {
-        boolean isChanged = !newEntry.equals(catalogEntry);
-        catalogEntry = newEntry;
-        if (isChanged) {
+    public synchronized void applyCatalog(StationPoints newEntry) {
+        if (!newEntry.equals(catalogEntry)) {
+            if (catalogEntry != null) {
+                CatalogUpdate update = new CatalogUpdate(catalogEntry, newEntry);
+                unsentChanges.removeIf(change -> !update.retainsPoint(change.point()));
+                if (initialValues != null) {
+                    initialValues.keySet().removeIf(point -> !update.retainsPoint(point));
+                }
+            }
+            catalogEntry = newEntry;
             List<String> ignoredIds = image.applyCatalog(newEntry);
             if (!ignoredIds.isEmpty()) {
                 session.reportProblem("ignoring " + ignoredIds.size() + " point(s) that the model does not give this"
                         + " station with that kind, starting with "
                         + ignoredIds.subList(0, Math.min(ignoredIds.size(), MAX_NAMED_POINTS)));
             }
-            discardUnsentEvents();
-            enqueueStream(true);
+            requestSnapshot();
         }
-        return isChanged;
     }
 
     /** Ends the stream. If the uplink has seen it, the remaining changes and the loss of the link are reported. */
@@ -210,15 +257,18 @@ public final class ChangeStream {
         if (needsSnapshot) {
             reportedPendingDevices = commands.getPendingDevices();
             Snapshot snapshot = new Snapshot(
-                    image.getReadings(), header.incarnation(), reportedPendingDevices, header.maxCommandDelayMs());
+                    image.getReadings(initialValues == null ? Map.of() : initialValues),
+                    header.incarnation(),
+                    reportedPendingDevices,
+                    header.maxCommandDelayMs());
             reports.add(new StationReport(
                     header.station(),
                     header.epoch(),
-                    sequence,
+                    initialValues == null ? sequence : nextFromSequence,
                     sequence,
                     snapshot,
-                    List.of(),
-                    commands.getReports(),
+                    initialValues == null ? List.of() : List.copyOf(unsentChanges),
+                    initialValues == null ? commands.getReports() : listAllCommandReports(),
                     watermark));
         }
         // The range of a report without data is repeated in the next one, so that the leader may skip it.
@@ -227,6 +277,7 @@ public final class ChangeStream {
         }
         unsentChanges.clear();
         unsentCommands.clear();
+        initialValues = null;
         hasGap = false;
         isSnapshotRequested = false;
         isWatermarkUnsent = false;
@@ -235,18 +286,26 @@ public final class ChangeStream {
         return !isEnded;
     }
 
+    private List<CommandReport> listAllCommandReports() {
+        return Stream.concat(commands.getReports().stream(), unsentCommands.stream())
+                .distinct()
+                .sorted(Comparator.comparingLong(CommandReport::sequence))
+                .toList();
+    }
+
     /** Returns true if one more event can be buffered, and false if the next snapshot stands for it. */
     private boolean reserveCapacity() {
         enqueueStream(true);
         if (unsentChanges.size() + unsentCommands.size() >= Math.max(MIN_EVENT_CAPACITY, image.getPointCount())) {
             discardUnsentEvents();
         }
-        return !hasGap;
+        return !hasGap || initialValues != null;
     }
 
     private void discardUnsentEvents() {
         unsentChanges.clear();
         unsentCommands.clear();
+        initialValues = null;
         hasGap = true;
     }
 

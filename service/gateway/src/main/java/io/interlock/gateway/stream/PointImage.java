@@ -7,11 +7,13 @@ import io.interlock.core.model.Position;
 import io.interlock.protocol.gateway.ReplicaToGateway.SensorThreshold;
 import io.interlock.protocol.gateway.ReplicaToGateway.StationPoints;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,22 @@ public final class PointImage {
         return ignoredIds;
     }
 
+    /** Copies the raw values of {@code other} and returns true, unless it has other points or would change a reading. */
+    boolean tryCopyEquivalentValues(PointImage other) {
+        boolean isEquivalent = Arrays.equals(ids, other.ids)
+                && Arrays.equals(isSensor, other.isSensor)
+                && IntStream.range(0, ids.length)
+                        .allMatch(index -> classifyValue(index, other.rawValues[index]) == getValue(index));
+        if (isEquivalent) {
+            System.arraycopy(other.rawValues, 0, rawValues, 0, rawValues.length);
+        }
+        return isEquivalent;
+    }
+
+    int getRawValue(int index) {
+        return rawValues[index];
+    }
+
     /** Stores {@code rawValue}, and returns true if that is a change to report. */
     boolean setRawValue(int index, int rawValue) {
         int previous = rawValues[index];
@@ -109,11 +127,12 @@ public final class PointImage {
                 : RawValue.classifySwitch(rawValue);
     }
 
-    List<PointReading> getReadings() {
+    /** Returns the reported points with their current values, except those that {@code earlierValues} has by id. */
+    List<PointReading> getReadings(Map<String, PointValue> earlierValues) {
         List<PointReading> readings = new ArrayList<>(ids.length);
         for (int index = 0; index < ids.length; index++) {
             if (isInCatalog[index]) {
-                readings.add(new PointReading(ids[index], getValue(index)));
+                readings.add(new PointReading(ids[index], earlierValues.getOrDefault(ids[index], getValue(index))));
             }
         }
         return readings;

@@ -1,7 +1,10 @@
 package io.interlock.gateway.uplink;
 
+import static java.util.Objects.requireNonNull;
+
 import io.interlock.core.api.telemetry.StationReport;
 import io.interlock.gateway.metrics.GatewayMetrics;
+import io.interlock.gateway.stream.CatalogUpdate;
 import io.interlock.gateway.stream.ChangeStream;
 import io.interlock.gateway.stream.ClusterView;
 import io.interlock.gateway.stream.LogClock;
@@ -15,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** The one stream of each station that this gateway reports, and the link changes that are still to be reported. */
@@ -23,6 +27,7 @@ final class ActiveStreams {
     private final GatewayMetrics metrics;
     private final Map<String, ChangeStream> streamsByStation = new LinkedHashMap<>();
     private final Map<String, LinkState> changedLinks = new LinkedHashMap<>();
+    private final Map<String, List<StationReport>> convertedReportsByStation = new LinkedHashMap<>();
     private final Set<String> standbyStations = new LinkedHashSet<>();
 
     ActiveStreams(StreamQueue queue, GatewayMetrics metrics) {
@@ -50,6 +55,11 @@ final class ActiveStreams {
                 continue;
             }
             int firstIndex = reports.size();
+            List<StationReport> converted =
+                    convertedReportsByStation.remove(stream.getHeader().station());
+            if (converted != null) {
+                reports.addAll(converted);
+            }
             if (!stream.drainReports(clock, reports)) {
                 setLinkState(stream, false);
             }
@@ -77,15 +87,32 @@ final class ActiveStreams {
         }
     }
 
-    /** Applies a new catalog, and returns the stations whose earlier reports it invalidates. */
-    Set<String> applyCatalog(ClusterView cluster) {
-        Set<String> changedStations = new HashSet<>();
-        for (ChangeStream stream : List.copyOf(streamsByStation.values())) {
-            if (applyCatalogEntry(stream, cluster)) {
-                changedStations.add(stream.getHeader().station());
-            }
+    /**
+     * Applies the catalog of {@code cluster}, and returns the {@code uncommitted} batches less the reports of the stations
+     * whose entry differs in {@code previous}. Those are converted, and sent together with the station's next snapshot.
+     */
+    List<List<StationReport>> applyCatalog(
+            ClusterView previous, ClusterView cluster, List<List<StationReport>> uncommitted) {
+        List.copyOf(streamsByStation.values()).forEach(stream -> applyCatalogEntry(stream, cluster));
+        Set<String> changedStations = new HashSet<>(previous.stations().keySet());
+        changedStations.removeIf(station -> Objects.equals(
+                previous.stations().get(station), cluster.stations().get(station)));
+        List<List<StationReport>> remaining = new ArrayList<>();
+        for (List<StationReport> batch : uncommitted) {
+            remaining.add(batch.stream()
+                    .filter(report -> !changedStations.contains(report.station()))
+                    .toList());
+            batch.stream()
+                    .filter(report -> changedStations.contains(report.station())
+                            && streamsByStation.containsKey(report.station()))
+                    .forEach(report -> convertedReportsByStation
+                            .computeIfAbsent(report.station(), absent -> new ArrayList<>())
+                            .add(report));
         }
-        return changedStations;
+        convertedReportsByStation.forEach((station, reports) -> reports.replaceAll(new CatalogUpdate(
+                requireNonNull(previous.stations().get(station)),
+                requireNonNull(cluster.stations().get(station)))::convertReport));
+        return remaining;
     }
 
     void setStandby(String station, boolean isStandby) {
@@ -119,14 +146,15 @@ final class ActiveStreams {
         applyCatalogEntry(stream, cluster);
     }
 
-    private boolean applyCatalogEntry(ChangeStream stream, ClusterView cluster) {
+    private void applyCatalogEntry(ChangeStream stream, ClusterView cluster) {
         StationPoints entry = cluster.stations().get(stream.getHeader().station());
         if (entry != null) {
-            return stream.applyCatalog(entry);
+            stream.applyCatalog(entry);
+            return;
         }
         setLinkState(stream, false);
         stream.getSession().close("the station is no longer in the model");
-        return true;
+        convertedReportsByStation.remove(stream.getHeader().station());
     }
 
     private void setLinkState(ChangeStream stream, boolean isUp) {

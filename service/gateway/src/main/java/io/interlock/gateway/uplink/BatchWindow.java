@@ -4,7 +4,6 @@ import io.interlock.core.api.telemetry.StationReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * The batches that were sent and are not yet committed. While the window is full, changes wait in their streams, so a
@@ -62,16 +61,14 @@ final class BatchWindow {
     }
 
     /**
-     * Empties the window, and returns the reports of the stations that pass {@code isStationValid}, batch by batch.
+     * Empties the window, and returns its reports batch by batch.
      * Watermarks are removed, because they hold only in the term for which they were computed.
      */
-    List<List<StationReport>> drainForResend(Predicate<String> isStationValid) {
+    List<List<StationReport>> drainForResend() {
         List<List<StationReport>> uncommitted = batches.stream()
                 .map(batch -> batch.reports().stream()
-                        .filter(report -> isStationValid.test(report.station()))
                         .map(report -> report.withWatermark(null))
                         .toList())
-                .filter(reports -> !reports.isEmpty())
                 .toList();
         batches.clear();
         itemCount = 0;

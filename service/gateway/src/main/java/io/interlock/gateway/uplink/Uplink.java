@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -226,7 +225,7 @@ public final class Uplink implements LeaderChannel {
                     target.heartbeat.catalogId(), cluster.catalogId().isEmpty() ? null : cluster.catalogId()));
         } else {
             cluster = new ClusterView(target.heartbeat.incarnation(), cluster.catalogId(), cluster.stations());
-            resendUncommitted(target, Set.of());
+            resendUncommitted(target, window.drainForResend());
         }
     }
 
@@ -248,21 +247,22 @@ public final class Uplink implements LeaderChannel {
         }
         Map<String, StationPoints> stations = new HashMap<>();
         catalog.stations().forEach(entry -> stations.put(entry.station(), entry));
+        ClusterView previous = cluster;
         cluster = new ClusterView(sender.heartbeat.incarnation(), catalog.catalogId(), stations);
         sender.isAwaitingCatalog = false;
         lastProgressNs = loop.getMonotonicTimeNs();
-        resendUncommitted(sender, streams.applyCatalog(cluster));
+        resendUncommitted(sender, streams.applyCatalog(previous, cluster, window.drainForResend()));
     }
 
-    private void resendUncommitted(Leader target, Set<String> changedStations) {
-        List<List<StationReport>> uncommitted = window.drainForResend(
-                station -> cluster.stations().containsKey(station) && !changedStations.contains(station));
+    private void resendUncommitted(Leader target, List<List<StationReport>> uncommitted) {
         setupReporter.sendSetups(target.connection, target.heartbeat.incarnation(), window.getNextBatchId());
         alarms.requestReport();
         barriers.unassignBatches();
         streams.resendLinksAndWatermarks();
         sendBatch(target, List.of(), true, streams.drainChangedLinks());
-        uncommitted.forEach(reports -> sendBatch(target, reports, false, List.of()));
+        uncommitted.stream()
+                .filter(reports -> !reports.isEmpty())
+                .forEach(reports -> sendBatch(target, reports, false, List.of()));
         flushStreams(target);
     }
 

@@ -1,8 +1,19 @@
 package io.interlock.core.api.telemetry;
 
+import io.interlock.core.format.SinceLevel;
+
 /**
  * An event of the IEC 104 information object at {@code address}.
  *
  * @param rawValue encoded as on the station link: a {@code SwitchState} number, or volts
+ * @param mayBeOutdated true if it waited in a backlog or during a pause, so that another gateway may have a later one
  */
-public record ObjectEvent(String point, int address, int rawValue) {}
+public record ObjectEvent(
+        String point,
+        int address,
+        int rawValue,
+        @SinceLevel(value = 4, omittable = true) boolean mayBeOutdated) {
+    public ObjectEvent(String point, int address, int rawValue) {
+        this(point, address, rawValue, false);
+    }
+}

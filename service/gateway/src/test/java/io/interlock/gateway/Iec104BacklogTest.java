@@ -1,0 +1,147 @@
+package io.interlock.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.interlock.core.api.telemetry.ObjectEvent;
+import io.interlock.core.api.telemetry.PointValue;
+import io.interlock.core.api.telemetry.StationReport;
+import io.interlock.core.model.Position;
+import io.interlock.iec104.asdu.Asdu;
+import io.interlock.iec104.asdu.AsduType;
+import io.interlock.iec104.asdu.InformationObject;
+import io.interlock.protocol.gateway.GatewayToReplica;
+import io.interlock.protocol.gateway.ReplicaToGateway;
+import io.interlock.protocol.station.SwitchState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Lost and queued events. The switch A.Q0 is open at first. */
+class Iec104BacklogTest extends AbstractIec104Test {
+    @BeforeEach
+    void connectStation() {
+        linkStation(Map.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"M_SP_TB_1,9", "M_EI_NA_1,0"})
+    void reportsEveryPointAsUnknownAfterLostEvents(AsduType type, int address) {
+        holdInterrogation();
+        station.sendEvent(type, address, 1);
+        runForMs(50);
+
+        assertThat(List.of("A.Q0", "A.Q1", "A.VT"))
+                .allSatisfy(point -> assertThat(leader.getValues(point)).endsWith(PointValue.BAD_QUALITY));
+    }
+
+    @Test
+    void reportsTheUnconfirmedPositionThatAnOverflowDiscards() {
+        sendPositions(InformationObject.DOUBLE_ON);
+        signalOverflow();
+        runForMs(650);
+
+        assertThat(leader.getPassedPositions("A")).containsExactly(Position.CLOSED);
+    }
+
+    @Test
+    void discardsVoltageNoiseAtTheEndOfInitialization() {
+        Asdu request = holdInterrogation();
+        sendNoise();
+        station.setReply(AsduType.M_ME_NC_1, 3, Float.floatToIntBits(0), 0);
+        station.sendEvent(AsduType.M_EI_NA_1, 0, 1);
+        station.interrogationHandler = station::answerInterrogation;
+        station.answerInterrogation(request);
+        runForMs(2_000);
+
+        assertThat(leader.getValues("A.VT")).endsWith(PointValue.DEAD);
+    }
+
+    @Test
+    void reportsAMovementThatPrecedesTheFirstReplyOfAStream() {
+        signalOverflow();
+        sendPositions(InformationObject.DOUBLE_ON, InformationObject.DOUBLE_OFF);
+        runForMs(650);
+
+        assertThat(listBacklogPositions()).containsExactly(Position.CLOSED);
+    }
+
+    @Test
+    void endsABacklogOnlyOnceTheStationIsIdle() {
+        signalOverflow();
+        for (int count = 0; count < 200; count++) {
+            sendNoise();
+            runForMs(50);
+        }
+        sendPositions(InformationObject.DOUBLE_ON, InformationObject.DOUBLE_OFF);
+        runForMs(2_000);
+        assertThat(leader.getPassedPositions("A")).isEmpty();
+        assertThat(listBacklogPositions()).containsExactly(Position.CLOSED);
+
+        sendPositions(InformationObject.DOUBLE_ON, InformationObject.DOUBLE_OFF);
+        runForMs(650);
+        assertThat(leader.getPassedPositions("A")).containsExactly(Position.CLOSED);
+    }
+
+    @Test
+    void stopsWaitingForALostEventOnceTheStationIsIdle() {
+        station.setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_ON, 0);
+        runForMs(4_000);
+        sendPositions(InformationObject.DOUBLE_OFF, InformationObject.DOUBLE_ON);
+        runForMs(650);
+
+        assertThat(leader.getPassedPositions("A")).containsExactly(Position.OPEN);
+    }
+
+    @Test
+    void marksAnEventThatWaitedDuringAPause() {
+        gatewayProcess.pause();
+        sendPositions(InformationObject.DOUBLE_INTERMEDIATE);
+        runForMs(20_000);
+        gatewayProcess.resume();
+        runForMs(2_000);
+
+        assertThat(leader.listMessages(GatewayToReplica.UnconfirmedEventReport.class))
+                .flatMap(GatewayToReplica.UnconfirmedEventReport::events)
+                .isNotEmpty()
+                .allMatch(ObjectEvent::mayBeOutdated);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,CLOSED", "false,INTERMEDIATE"})
+    void prefersItsOwnChangeToAnOutdatedEventOfTheOtherGateway(boolean mayBeOutdated, PointValue expected) {
+        station.setReply(AsduType.M_DP_NA_1, 1, InformationObject.DOUBLE_ON, 0);
+        sendPositions(InformationObject.DOUBLE_ON);
+        runForMs(20_000);
+        var event = new ObjectEvent("A.Q0", 1, SwitchState.SWITCH_STATE_INTERMEDIATE_VALUE, mayBeOutdated);
+        leader.sendMessage(new ReplicaToGateway.UnconfirmedEvents("A", List.of(event), false));
+        runForMs(1_000);
+
+        assertThat(leader.getValues("A.Q0")).endsWith(expected);
+    }
+
+    private void signalOverflow() {
+        station.sendEvent(AsduType.M_SP_TB_1, 9, 1);
+    }
+
+    private void sendNoise() {
+        station.sendEvent(AsduType.M_ME_NC_1, 3, Float.floatToIntBits(131));
+    }
+
+    private void sendPositions(int... states) {
+        for (int state : states) {
+            station.sendEvent(AsduType.M_DP_TB_1, 1, state);
+        }
+    }
+
+    private List<Position> listBacklogPositions() {
+        return leader.getReports("A").stream()
+                .flatMap(report -> report.changes().stream())
+                .map(StationReport.PointChange::backlogPosition)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}
